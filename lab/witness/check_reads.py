@@ -43,6 +43,8 @@ def check_answers(record, history, complain):
                 f"{read['client']} cannot read the recent tick {read['asked']}: {read['message']}",
                 read,
             )
+        if read.get("code") == "invalid" and "name" in read:
+            complain(390, f"a name with one bearer was refused: {read['message']}", read)
         if "code" in read or read["tick"] > history.last_known:
             continue
         tick = read["tick"]
@@ -64,7 +66,9 @@ def check_answers(record, history, complain):
             : len(read["handoffs"])
         ]
         handoffs = [[end(it["from"], it["released"]), end(it["to"], it["judged"])] for it in newest]
-        if wrong := _difference(history, read["entities"][0], tick):
+        if (shown := read["entities"][0]["id"]) != read["entity"]:
+            complain(23, f"{read['client']} sought entity {read['entity']}, and got {shown}", read)
+        elif wrong := _difference(history, read["entities"][0], tick):
             complain(23, f"a find at tick {tick} by {read['client']}: {wrong}", read)
         elif read["handoffs"] != handoffs:
             complain(

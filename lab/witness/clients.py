@@ -122,6 +122,10 @@ class GatewayUser(Client):
             self.send(("set", entity, {}))
             if rng.random() < 0.5:
                 self.read(f"entities/{entity}?handoffs={rng.choice([0, 0, 3])}", entity=entity)
+        elif choice < 0.72:
+            entity = rng.choice(self.stage.loaded)
+            name = self.stage.names[entity]
+            self.read(f"entity?name={name}&handoffs={rng.choice([0, 3])}", entity=entity, name=name)
         elif choice < 0.85:
             entity = rng.choice(mine + self.stage.loaded)
             self.read(f"entities/{entity}?handoffs={rng.choice([0, 3])}", entity=entity)

@@ -110,6 +110,7 @@ class Play:
         )
         for entity in aircraft:
             stage.loaded.append(entity["id"])
+            stage.names[entity["id"]] = entity["mark"]
             stage.loaded_by.setdefault(entity["agency"], []).append(entity["id"])
         for region in world.regions:
             self.in_background(lambda region=region: self.follow(region))

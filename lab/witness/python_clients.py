@@ -98,10 +98,10 @@ class PythonUser(GatewayUser):
     def gateway_for_a_read(self):
         return self.gateway
 
-    def ask(self, gateway, path, entity=None, regions=(), asked=None):
+    def ask(self, gateway, path, entity=None, regions=(), asked=None, name=None):
         try:
             if entity is not None:
-                it = self.connection.find(entity)
+                it = self.connection.find(name or entity)
                 return {"tick": it.tick, "entities": [_seen(it.id, it)], "handoffs": []}
             frame = self.connection.snapshot(regions=regions, kinds=KINDS, tick=asked)
         except baton.BatonError as error:

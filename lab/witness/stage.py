@@ -38,7 +38,7 @@ class Stage:
         self.speed, self.tick_due = 1, 0  # when the world was last healthy
         self.groups = {}  # each region's servers, when the world was last healthy
         self.dated = []  # one tick from each time that it was
-        self.loaded, self.loaded_by = [], {}
+        self.loaded, self.loaded_by, self.names = [], {}, {}
         self.excused = set()  # servers that were trusted after losing their votes
         self.keeps_a_quorum = True  # in this round
         watching = world.client_of(world.agencies[0])
