@@ -20,7 +20,8 @@ Each header of format 11 has an *index* of one or two hashes. One request, `Requ
   Otherwise the regions that may have it are read as they always were. So are they if the bearer is in a release that may be unjudged, or in a crowded class.
 - **The key is frozen.** It hashes a name's plain letters, by a table of 8 KB that is part of the format. A test compares it with the client's own Unicode tables for every character.
 - **A wide watch asks how the lists have changed** since the tick that it has. It makes them whole again and compares the hash, so a false change is no better than a false list. It follows a crowded region in the mirror.
-- **Everyone who is crossing counts once,** because the source lists its open releases and the destination its verdicts, at the same tick. Squares are never mixed with the mirror's newer counts, and serve only cells that are exact sums of them.
+- **Everyone who is crossing counts once,** because the source lists its open releases and the destination its verdicts, at the same tick. Squares serve only cells that are exact sums of them, and stand beside the mirror's newer counts only for a caller who allows no old ones.
+- **Lists have a mark for each border,** above the last release that brought a notable entity. So a reader knows that a later one is not accepted. See [the tester's findings](#what-a-tester-found).
 - **Old headers keep their bytes.** The index follows a mark in the place of `amending`'s tag. A region has one from the block after it takes up format 11. Until then, and at tick 0, readers do as before.
 
 ## Options
@@ -42,7 +43,7 @@ A server of `lab.readers.whole` spends about 270 ns a second on each entity, so 
 | **a trie that lags, with the recent keys beside it** | see the figures | chosen |
 | a root for each class's events | 32 B in nearly every header, and a second hashing of events | no. A cold start would still need a checkpoint and a minute of every region's headers |
 | **lists of whole entities** | about 25 compressions of BLAKE3 in a tick that changes one | chosen |
-| verdicts in each tick's root, so that lists alone settle H6 | the root would change in every tick of a busy region, and refusals need an event | no. Hops settle all but one rare case, which the manual states |
+| verdicts in each tick's root, so that lists alone settle H6 | the root would change in every tick of a busy region, and refusals need an event | no. Marks and hops settle all but one rare case, for which the destination is followed |
 | f+1 replicas that give the same answer | a scan for each question | no. Nothing could be audited |
 
 ## Figures
@@ -102,7 +103,7 @@ The first draft took 500 ms for a cold name on 256 regions, and the code before 
 - A new gateway that had not reached all servers in 1.5 s began to download each region that it lacked. Those now stay `loading`, and are asked again.
 - A world had no counts in its first 120 ticks, so a map that was open at the start downloaded all of it. The first tick is now counted.
 
-No promise of format 10 has changed. A watch of over 512 regions was refused before, and only such a watch leaves out ticks.
+One promise of format 10 has changed, as [below](#the-density-in-a-pause). A watch of over 512 regions was refused before, and only such a watch leaves out ticks.
 
 ## Tests
 
@@ -117,10 +118,50 @@ The liar `mislead` hides entities from counts, searches and lists (`lab/drill/sr
 | the client's fake group and server, and the gateway's simulation | They keep and serve indexes. The simulation's old seeds make the same draws. |
 | `lab/readers/whole/reads.py` | A watch's lag counts from when a tick was due, and no longer from some time after that. The density is asked for as the map asks. If its regions have one tick it must be exact, and not within 2%. |
 
+## What a tester found
+
+[G1850](bugs/G1850-a-wide-watch-kept-one-that-was-retired.md), [G1851](bugs/G1851-a-paused-density-counted-crossers-twice.md) and [G1852](bugs/G1852-a-large-map-downloaded-its-world.md) are fixed.
+A search that lists answered did not tell the client that it had shown that tick, as other reads do so that "now" never goes back. It does now. No run showed a wrong answer from that.
+
+**How a watch learns a verdict.** None of these was timed.
+
+| option | verdict |
+| --- | --- |
+| read the destination's blocks for each release that has no later copy | no. Most are simply unjudged, so every look would take a second round trip |
+| the destination lists those who have just vanished | no. A source can be cut off for longer than any such list lasts, and a checkpoint does not hold it |
+| each tick's root has the number of verdicts on each border | no. The root would change in nearly every tick, and the headers on links with it |
+| **a mark that rises only when a notable entity arrives, or a checkpoint is due** | chosen. The root changes in such a tick anyway |
+
+### The density in a pause
+
+Format 10's manual did allow the double count: "An entity that is crossing may count twice." It did not say that one may be missed, as happens between checkpoints of different ticks. The manual now says both.
+It also promised that regions "in a pause are played on to its tick". That is a download of the whole world, and the aim for a large world's density is 1 MB/s.
+So that promise no longer holds for a grid of whole squares over 250,000 entities, in a world of over 64 regions, whose caller allows counts of 20 s or more. Such a grid says its tick, and the map's legend says its age. Without `max_age_s` it holds as before.
+
+A block without ticks could certify the counts of a pause's own tick. That would restore the promise with no download, but a group would have to decide such a block in every pause. It was not built.
+
+### At 4,096 regions
+
+In a run of 40 million entities at `8fe805de`, the watch of all aircraft was reported as timed out, with 8.6 GB. The machine's samples show that it ran for 90 s on about 6.5 MB/s and 0.7 cores.
+What failed was the lab's check, a snapshot of all aircraft, which loaded every region. Users would ask for that too, so a snapshot of the present over 512 regions now reads the lists.
+
+Each density of the whole world took about 55 ms of CPU, since it went through 1.2 million squares. The run's 100 such pages would need 3.7 cores. Each region's squares are now summed once for each size of cell, which leaves about a twelfth as many at 256 m.
+A caller that allows old counts no longer waits for the servers' time, nor for a new count while the last is young enough. These gains are not measured at that size.
+
+### The changed tests
+
+| test | verdict |
+| --- | --- |
+| `neglected_by_its_neighbour` | It was less strict, since it would have passed with `Unacknowledged` in any tick and with any number. It now counts every event again, and asserts that one. |
+| `no_undone_block_and_no_restart_changes_an_index` | It now also has blocks without ticks, and sketches that are given up or finished. They have their own draws, so its blocks are as they were. |
+| `lab/readers/whole/reads.py` | Beyond 1,024 regions, where its check could not run, it compares two rows of regions and the whole count. Its lags begin at the first whole table, and no longer at the first within 250 ms, which hid a slow world's. |
+| the witness | A third of its finds are now by name. It makes the same draws. |
+
 ## What is left
 
-1. These still read every region: `search`; a snapshot or GeoJSON by `type` or `tag`; names in GeoJSON, at a past tick or with shapes; over 16 names; and all reads before tick 1. Names with no plain letter in common use share one key: Ethiopic, for one.
-2. A density with `columns` and `rows`, with cells under a sixteenth of a region, or in a pause, downloads its regions as before. So does one without `max_age_s`, if the mirror has any of them.
+1. These still read every region: `search`; GeoJSON, or a snapshot of the past, by `type` or `tag`; names in GeoJSON, at a past tick or with shapes; over 16 names; and all reads before tick 1. Names with no plain letter in common use share one key: Ethiopic, for one.
+2. A density with `columns` and `rows`, which is the default, or with cells under a sixteenth of a region, downloads its regions as before. So does one without `max_age_s` in a pause.
+   While the world runs, those are counted at their checkpoints, which have different ticks. A region that has given no counts in 30 s is downloaded too, as after a restart in a pause if its checkpoint is newer than its last count.
 3. A name that only attributes spell, and a label in a crowded class, load their region. Fires and vehicles with no label cannot be watched in over 512 regions.
 4. Each wide watch asks for itself, and two with one filter share nothing. Most of its bytes are the four other hashes of each header.
 5. An agency can crowd its own classes in over 512 regions. A wide watch is then refused unless it names other agencies.

@@ -50,6 +50,9 @@ def test_aircraft_are_watched_found_and_counted_in_the_whole_world(wide):
         with pytest.raises(baton.InvalidError, match="the most is 512"):
             next(iter(python.watch(kinds=["vehicle"])))
 
+    listed = gateway.json("/v1/snapshot?kind=aircraft")["entities"]
+    assert {it["id"]: it["region"] for it in listed} == table
+
     def counts():
         grid = gateway.json("/v1/density?cell_m=1024&max_age_s=60")
         return not grid["loading"] and len({it["tick"] for it in grid["regions"]}) == 1
@@ -77,3 +80,23 @@ def test_a_density_from_certified_counts_has_no_live_region_beside_them(make_wor
     grid = eventually(of_one_tick, "certified counts of one tick")
     assert sum(grid["counts"]) == len(rows)
     assert not any(it["live"] for it in grid["regions"])
+
+
+def test_a_populous_density_keeps_its_certified_counts_in_a_pause(make_world):
+    world = make_world("--grid", "9x9", "--population", 260_000)
+    gateway = world.gateway()
+    eventually(lambda: gateway.json("/v1/time")["tick_due"] > 6, "a tick after the first count")
+    world.run("clock", "pause", "--timeout", PATIENCE_S)
+
+    def whole(query):
+        grid = gateway.json(f"/v1/density?cell_m=128{query}")
+        ticks = {it["tick"] for it in grid["regions"]}
+        return not grid["loading"] and len(ticks) == 1 and (ticks.pop(), sum(grid["counts"]))
+
+    def has_stopped():
+        return gateway.json("/v1/status")["clock"]["phase"] == "paused"
+
+    eventually(has_stopped, "the pause")
+    paused = gateway.json("/v1/time")["tick_due"]
+    eventually(lambda: whole("") == (paused, 260_000), "the counts of the pause's tick")
+    assert whole("&max_age_s=60") == (paused - (paused - 1) % 400, 260_000)

@@ -18,6 +18,7 @@ use crate::{
     question::{Glance, Question},
     seen::Seen,
     vantage::Vantage,
+    watch::wide_snapshot,
 };
 
 /// After a load that takes longer, the first regions may have forgotten the tick, so it is asked for again.
@@ -37,6 +38,18 @@ impl Gateway {
         if let (Ok(client), None, true) = (self.client(), tick, is_by_name) {
             return self.answer_by_name(client, &question.filter).await;
         }
+        let is_listed =
+            !question.names_shapes() && wide_snapshot::suits(&self.mirror, &question.filter);
+        if let (Ok(client), None, true) = (self.client(), tick, is_listed) {
+            let _turn = self.lookups.take(1, self.timeout).await?;
+            let now = client.confirm_tick(&question.filter.regions, self.timeout).await?;
+            if let Some(all) =
+                wide_snapshot::take(&self.mirror, &question.filter, now, self.timeout).await?
+            {
+                client.note_answer(now);
+                return Ok(Passing::Exactly(now, all));
+            }
+        }
         let (picture, filter) = self.answer_without(&Kept::default(), question, tick).await?;
         Ok(Passing::Among(picture, filter.into()))
     }
@@ -51,6 +64,7 @@ impl Gateway {
             drop(turn);
             if let Some(bearers) = narrowed.bearers {
                 let passing = bearers.into_iter().map(Seen::from).filter(|it| filter.passes(it));
+                client.note_answer(now);
                 return Ok(Passing::Exactly(now, passing.collect()));
             }
             filter.regions = narrowed.regions;

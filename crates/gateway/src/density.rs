@@ -6,6 +6,7 @@
 mod census;
 mod certified;
 mod count;
+mod squares;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -15,6 +16,7 @@ pub use census::Census;
 pub use certified::{Certified, Owned};
 pub use count::Count;
 use serde::Serialize;
+pub use squares::OwnedSquares;
 
 use crate::filter::Filter;
 
@@ -101,11 +103,15 @@ impl Density {
                 loading.push(region);
                 continue;
             };
-            count.visit(side, |kind, point, entities| {
+            let mut add = |kind, point, entities: i32| {
                 if let Some(cell) = grid.cell_at(point).filter(|_| filter.kinds.contains(kind)) {
-                    (if kind == Kind::Fire { &mut fire } else { &mut counts })[cell] += entities;
+                    let sum: &mut u32 =
+                        &mut (if kind == Kind::Fire { &mut fire } else { &mut counts })[cell];
+                    *sum = sum.saturating_add_signed(entities);
                 }
-            });
+            };
+            count.visit(side, |kind, point, entities| add(kind, point, entities as i32));
+            count.taken(region, all).for_each(|(kind, point)| add(kind, point, -1));
             regions.push(Source { region, tick: count.tick, live: count.is_current });
         }
         let (bbox_m, bbox) = ([min.x, min.y, max.x, max.y].map(metres), [west, south, east, north]);
@@ -113,20 +119,19 @@ impl Density {
     }
 
     /// Adds the squares of the regions that had no count. The grid must be [made of them](Grid::is_made_of_squares).
-    pub fn filled(mut self, world: &World, kinds: Kinds, grid: Grid, all: &Owned) -> Self {
+    pub fn filled(mut self, kinds: Kinds, grid: Grid, all: &Owned) -> Self {
+        let Some(side) = grid.square_side() else { return self };
         let Self { counts, fire, regions, loading, .. } = &mut self;
         for region in loading.extract_if(.., |region| all.contains_key(region)) {
-            let ((tick, squares), layout) =
-                (&all[&region], Squares::of(world.region(region).bounds));
-            for (square, by_kind) in squares.iter().enumerate() {
-                let Some(cell) = grid.cell_at(layout.area(square).min) else { continue };
+            for (corner, by_kind) in all[&region].sums(side) {
+                let Some(cell) = grid.cell_at(*corner) else { continue };
                 for kind in kinds.iter() {
                     let count =
                         &mut (if kind == Kind::Fire { &mut *fire } else { &mut *counts })[cell];
                     *count = count.saturating_add(by_kind[kind as usize]);
                 }
             }
-            regions.push(Source { region, tick: *tick, live: false });
+            regions.push(Source { region, tick: all[&region].tick, live: false });
         }
         regions.sort_unstable_by_key(|source| source.region);
         self

@@ -42,8 +42,7 @@ impl Live {
         tokio::spawn(self.clone().watch_for_stalls());
     }
 
-    /// What a grid over the filter's regions is made from. Squares never stand beside the mirror's newer counts,
-    /// since whoever had crossed between the two would count twice, or not at all.
+    /// What a grid over the filter's regions is made from.
     pub async fn count(
         &self,
         gateway: &Arc<Gateway>,
@@ -52,21 +51,24 @@ impl Live {
     ) -> ((Counts, Option<Picture>), Arc<Owned>) {
         let (client, world) = (&self.client, gateway.world());
         let by_entities = self.count_entities(gateway, filter, age_max);
-        let is_mirrored = || gateway.mirror.followed().iter().any(|it| filter.reads(it.region()));
-        if !Certified::suits(world, &filter.regions, grid)
-            || (age_max < Some(Certified::age_max(world)) && is_mirrored())
-        {
+        if !Certified::suits(world, &filter.regions, grid) {
             return (by_entities.await, Arc::default());
         }
-        let time =
-            client.confirm_time(&[], gateway.timeout).await.unwrap_or_else(|_| client.time());
-        let Some(squares) = self.certified.last_by(client, time.tick).await else {
+        let may_be_old = age_max >= Some(Certified::age_max(world));
+        let time = match client.time() {
+            time if may_be_old && time.is_confirmed() && time.phase.is_running() => time,
+            time => client.confirm_time(&[], gateway.timeout).await.unwrap_or(time),
+        };
+        let age_ticks = age_max.map_or(0, |age| age.as_secs() as u32 * world.tick_hz());
+        let squares = self.certified.last_by(client, [time.tick.minus(age_ticks), time.tick]).await;
+        let Some(squares) = squares.filter(|it| it.serves(&filter.regions)) else {
             return (by_entities.await, Arc::default());
         };
-        let tick_of = |region: &RegionId| squares.owned.get(region).map(|(tick, _)| *tick);
-        let is_paused = matches!(time.phase, Phase::Paused { .. });
+        let tick_of = |region: &RegionId| squares.owned.get(region).map(|it| it.tick);
+        let is_played_on = matches!(time.phase, Phase::Paused { .. })
+            && !(may_be_old && squares.are_populous(&filter.regions));
         // The squares are shown until the regions have been played on to the pause.
-        if is_paused && squares.tick < time.tick {
+        if is_played_on && squares.tick < time.tick {
             let (counts, picture) = by_entities.await;
             let is_played = |region: &RegionId| {
                 let view = picture.as_ref().and_then(|it| it.view(*region)).map(|it| it.tick());
@@ -76,10 +78,16 @@ impl Live {
                 return ((counts, picture), squares.owned);
             }
         }
+        // Whoever has crossed between the mirror's regions and older squares counts twice, or not at all. So those
+        // are shown only to a caller who needs them.
+        let picture = match may_be_old {
+            true => None,
+            false => Some(gateway.as_it_stands(filter, &client.beat()).await),
+        };
         // A region that has yet to answer is not worth a download.
-        let has_none = |it: &RegionId| (squares.is_final || is_paused) && tick_of(it).is_none();
+        let has_none = |it: &RegionId| (squares.is_final || is_played_on) && tick_of(it).is_none();
         let others = self.census.want(client, filter.regions.iter().copied().filter(has_none));
-        ((others, None), squares.owned)
+        ((others, picture), squares.owned)
     }
 
     /// With no `age_max`, it gives a picture of the mirror's regions, and counts only the others.

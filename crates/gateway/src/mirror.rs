@@ -40,6 +40,7 @@ pub use listing::Listing;
 pub use pages::Change;
 pub use picture::Picture;
 pub use retention::Retention;
+pub use sheet::Ledger;
 pub use source::{Blocks, CHECKPOINT_TIME, Source};
 pub use thinning::Thinning;
 use tokio::time::{Instant, sleep};

@@ -4,6 +4,7 @@
 //! regions, however many entities they hold. One that spans too many for the mirror is [`wide`].
 
 mod beat;
+mod copies;
 mod cursor;
 mod edges;
 mod pace;
@@ -13,6 +14,7 @@ mod table;
 mod updates;
 mod vigil;
 mod wide;
+pub mod wide_snapshot;
 mod wide_table;
 
 use std::{sync::Arc, time::Duration};
@@ -31,11 +33,7 @@ use tokio::{
 use updates::Updates;
 use wide::WideRun;
 #[cfg(test)]
-pub use {
-    pace::Pace,
-    table::Table,
-    wide_table::{Copies, WideTable},
-};
+pub use {copies::Copies, pace::Pace, table::Table, wide_table::WideTable};
 
 use crate::{
     api,

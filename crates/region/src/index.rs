@@ -78,8 +78,7 @@ impl Index {
     /// checkpoint need hold nothing of the index.
     pub(crate) fn forget_the_past(&mut self, state: &State, now: Tick) {
         let TickIndex { names, lists, .. } = &*self.last;
-        let lists = lists.may_have_thinned().then(|| Lists::of(state));
-        if let Some(new) = self.last.with(names.up_to_date(now), lists) {
+        if let Some(new) = self.last.with(names.up_to_date(now), Some(lists.afresh(state))) {
             self.last = new;
         }
     }

@@ -19,6 +19,7 @@ from .world import AGENCIES, ENGINE_IN, World
 
 # A read that has had no answer for this long counts as having none.
 PATIENCE_S = 90
+CHECKED_REGIONS_MAX = 1_024
 
 
 def until_answered(gateway: Gateway, ask: Callable[[], object]) -> Figures:
@@ -104,19 +105,19 @@ def name(gateway: Gateway, world: World, _: int) -> Figures:
 
 
 def watch(gateway: Gateway, world: World, seconds: int) -> Figures:
-    return watch_class(gateway, ("kind=aircraft", world.aircraft), seconds)
+    return watch_class(gateway, ("kind=aircraft", world.aircraft), world.side, seconds)
 
 
 def engines(gateway: Gateway, world: World, seconds: int) -> Figures:
     each = len(range(0, world.entities // AGENCIES, ENGINE_IN))
-    return watch_class(gateway, ("agency=agency-0&type=fire%20engine", each), seconds)
+    return watch_class(gateway, ("agency=agency-0&type=fire%20engine", each), world.side, seconds)
 
 
-def watch_class(gateway: Gateway, wanted: tuple[str, int], seconds: int) -> Figures:
+def watch_class(gateway: Gateway, wanted: tuple[str, int], side: int, seconds: int) -> Figures:
     """`wanted` is a filter, and how many entities pass it."""
     query, count = wanted
     table: dict[int, int] = {}
-    get, lags = gateway.caller(), []
+    get, lags, stale = gateway.caller(), [], []
     tick = get("/v1/time")["tick_due"]
     due_ms = get(f"/v1/time?tick={tick}")["unix_ms"]
     meter, first, ends = Meter(gateway), None, time.monotonic() + PATIENCE_S
@@ -131,7 +132,8 @@ def watch_class(gateway: Gateway, wanted: tuple[str, int], seconds: int) -> Figu
             is_whole = not update["more"] and not update["stale"]
             if first:
                 lags.append(lag_ms)
-            elif is_whole and lag_ms < 250:
+                stale.append(len(update["stale"]) / side**2)
+            elif is_whole:
                 first, meter, ends = meter.read(), Meter(gateway), time.monotonic() + seconds
             if time.monotonic() > ends and not first:
                 return meter.read() | {"failed": "it never caught up"}
@@ -140,7 +142,21 @@ def watch_class(gateway: Gateway, wanted: tuple[str, int], seconds: int) -> Figu
     except RefusedError as refusal:
         return {"failed": str(refusal)}
     after = meter.read()
-    truth = gateway.caller()(f"/v1/snapshot?{query}&tick={update['tick']}")["entities"]
-    check(table == {it["id"]: it["region"] for it in truth}, "a watch differs from a snapshot")
     check(len(table) == count, f"a watch has {len(table)} entities, and not {count}")
-    return {"first": first, "after": after, "lag_ms": spread(lags)}
+    some = checked_regions(side)
+    path = f"/v1/snapshot?{query}&tick={update['tick']}&region={','.join(map(str, some))}"
+    truth = {it["id"]: it["region"] for it in gateway.caller()(path)["entities"]}
+    shown = {entity: region for entity, region in table.items() if region in some}
+    check(shown == truth, "a watch differs from a snapshot")
+    seconds_taken, now = timed_s(lambda: gateway.caller()(f"/v1/snapshot?{query}")["entities"])
+    check(len(now) == count, f"a snapshot has {len(now)} entities, and not {count}")
+    figures = {"first": first, "after": after, "lag_ms": spread(lags)}
+    return figures | {"stale_share": mean(stale), "snapshot_ms": round(1e3 * seconds_taken)}
+
+
+def checked_regions(side: int) -> range:
+    """A snapshot of the past loads its regions whole, so a larger world is checked in two rows."""
+    if side * side <= CHECKED_REGIONS_MAX:
+        return range(side * side)
+    first = side * random.randrange(side - 1)
+    return range(first, first + 2 * side)

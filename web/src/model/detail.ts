@@ -9,6 +9,7 @@ const REGIONS_MAX = 64;
 const MIRRORED_MAX = 250_000;
 /** Zooming in must lead to entities in the end, even on a corner of four crowded regions. */
 const REGIONS_ALWAYS = 4;
+const SQUARES_ACROSS = 16;
 
 /** The least width of a region on the screen for its number and lag. */
 export const SHORT_LABEL_PX = 64;
@@ -22,6 +23,19 @@ export function regionsInDetail(world: World, box: Box, metresPerPixel: number):
   return touched
     .filter(({ bounds }) => touched.length <= REGIONS_MAX || mayHaveLabel(boxOf(bounds)))
     .map(({ region }) => region);
+}
+
+/**
+ * The least side of a density's cells. Regions certify their counts in squares, 16 of which span
+ * one. A finer grid needs every entity, which a large world's screen is not worth.
+ */
+export function leastCellM(world: World, status: Status, box: Box): number {
+  if (world.regions.length <= REGIONS_MAX || fitsAsEntities(world, status, box)) return 1;
+  const sides = world.regions.map(({ bounds }) => {
+    const [west, south, east, north] = boxOf(bounds);
+    return Math.max(east - west, north - south);
+  });
+  return sides.reduce((a, b) => Math.max(a, b)) / SQUARES_ACROSS;
 }
 
 export function fitsAsEntities(world: World, status: Status, box: Box): boolean {

@@ -13,7 +13,7 @@ import {
 } from "../gateway/types";
 import type { View } from "../gateway/view";
 import { changed, conditions, holds, liars, withLastWord } from "./condition";
-import { fitsAsEntities, regionsInDetail } from "./detail";
+import { fitsAsEntities, leastCellM, regionsInDetail } from "./detail";
 import { Freshness } from "./freshness";
 import { type Box, boxOf, overlap, type Pair, Projection } from "./geometry";
 import { contact, type Incident, incidents } from "./incidents";
@@ -223,7 +223,11 @@ export class Picture {
   private followDensity() {
     const ask = ({ box, metresPerPixel }: Camera, filter: string) => {
       const longest = Math.max(box[2] - box[0], box[3] - box[1]);
-      const least = Math.max(metresPerPixel * DENSITY_CELL_PX_MIN, longest / DENSITY_CELLS_MAX, 1);
+      const least = Math.max(
+        metresPerPixel * DENSITY_CELL_PX_MIN,
+        longest / DENSITY_CELLS_MAX,
+        leastCellM(this.world, this.status.peek(), box),
+      );
       const cellM = Math.min(2 ** Math.ceil(Math.log2(least)), DENSITY_CELL_M_MAX);
       // In whole cells, so that pages which show the same ask the same.
       const cells = box.map((side, n) => (n < 2 ? Math.floor : Math.ceil)(side / cellM) * cellM);

@@ -36,6 +36,13 @@ impl HeldIndex {
         self.touched.extend(entity.is_notable().then(|| entity.class()));
     }
 
+    /// No later release of this neighbour's has brought a notable entity.
+    pub fn mark_arrivals(&mut self, source: RegionId, mark: u64) {
+        if mark > 0 && self.lists.arrivals.insert(source, mark) != Some(mark) {
+            self.lists_hash = None;
+        }
+    }
+
     pub fn end_tick(&mut self, now: Tick) {
         self.names.end_tick(now);
     }
@@ -43,7 +50,7 @@ impl HeldIndex {
     /// The lists must be made again afterwards.
     pub fn forget_the_past(&mut self) {
         self.names.catch_up();
-        let crowded = self.lists.0.extract_if(.., |(_, list)| *list == ClassList::Crowded);
+        let crowded = self.lists.classes.extract_if(.., |(_, list)| *list == ClassList::Crowded);
         self.touched.extend(crowded.map(|(class, _)| class));
     }
 

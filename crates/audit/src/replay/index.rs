@@ -7,7 +7,7 @@ use std::{mem, sync::Arc};
 
 use baton_protocol::*;
 
-use super::Replay;
+use super::{Replay, borders::Border};
 use crate::Breach;
 
 fn is_checkpoint_due(world: &World, header: &Header) -> bool {
@@ -48,6 +48,9 @@ impl Replay {
     /// From here on, the index depends on nothing that happened before.
     pub(super) fn begin_index(&mut self) {
         self.live.index.forget_the_past();
+        for (source, judged) in self.borders.iter().map(Border::judged) {
+            self.live.index.mark_arrivals(source, judged);
+        }
         self.relist();
     }
 
@@ -65,7 +68,8 @@ impl Replay {
             (entity, is_rider.then(|| self.carrier(entity)), HeldAs::Live)
         });
         let frozen = self.borders.iter().flat_map(|border| border.open()).flat_map(|release| {
-            let held_as = HeldAs::Released { to: release.to, tick: release.tick };
+            let held_as =
+                HeldAs::Released { to: release.to, tick: release.tick, number: release.number };
             let party = release.party.iter().enumerate();
             party.map(move |(n, entity)| (entity, (n > 0).then(|| &release.party[0]), held_as))
         });

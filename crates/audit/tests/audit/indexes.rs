@@ -48,12 +48,12 @@ fn depots(labelled: u32) -> Fixture {
     })
 }
 
-/// Each block has a few ticks. Before it, others are staged, pinned, built on and dropped. With an even seed,
+/// Each block has a few ticks. Before it, others are staged, pinned, sketched and dropped. With an even seed,
 /// a region is restored from each of its checkpoints.
 /// It also returns whether a class was crowded, each time that that changed in the first region.
 fn play(fixture: &Fixture, seed: u64) -> (Vec<Entry>, Vec<bool>) {
     let mut crowded = Vec::new();
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let [mut rng, mut asides] = [seed, !seed].map(ChaCha8Rng::seed_from_u64);
     let restore = |id, bytes: &[u8]| {
         Region::restore(fixture.world.clone(), Arc::new(StandardRules), id, bytes).unwrap()
     };
@@ -76,6 +76,16 @@ fn play(fixture: &Fixture, seed: u64) -> (Vec<Entry>, Vec<bool>) {
         let sent_by = region.tip().tick.minus(rng.random_range(0..8));
         while let Some(batch) = coming[here].pop_front_if(|batch| batch.tick <= sent_by) {
             inputs.ticks[0].batches.push((RegionId(1 - here as u16), batch));
+        }
+        // Neither a block without ticks nor a sketch that is given up may leave a trace.
+        if asides.random_bool(0.2) {
+            region.stage(Seat(0), &empty(0)).unwrap();
+            region.commit();
+        }
+        let sketches = [&empty(3), &inputs];
+        for sketch in &sketches[..asides.random_range(0..3)] {
+            region.begin_sketch(sketch).unwrap();
+            region.play_sketch();
         }
         let staged = region.stage(Seat(0), &inputs).unwrap();
         let commit = Arc::new(fixture.certify(Header::clone(&staged.header)));

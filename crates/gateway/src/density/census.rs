@@ -9,13 +9,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_client::{Client, Error, Mirror};
+use baton_client::{Client, Error};
 use baton_protocol::*;
 use tokio::{sync::Semaphore, time::timeout};
 
 use super::{Count, Counts};
 use crate::{
-    Gateway, filter::Filter, mirror::CHECKPOINT_TIME, work::blocking, world_clock::WorldClock,
+    Gateway,
+    filter::Filter,
+    mirror::{CHECKPOINT_TIME, Ledger},
+    work::blocking,
+    world_clock::WorldClock,
 };
 
 const IDLE: Duration = Duration::from_secs(60);
@@ -146,7 +150,7 @@ impl Census {
                     client.checkpoint(region, Tick::NEVER, CHECKPOINT_TIME).await
             {
                 let world = world.clone();
-                let count = blocking(move || Count::new(&Mirror::new(&world, checkpoint))).await;
+                let count = blocking(move || Count::new(&Ledger::new(&world, checkpoint))).await;
                 next = count.tick.plus(checkpoint_ticks).plus(checkpoint_delay_ticks);
                 if counted.is_none_or(|tick| tick < count.tick) {
                     counted = Some(self.keep(region, count));
@@ -177,12 +181,12 @@ async fn count_at(client: &Client, region: RegionId, tick: Tick) -> Result<Count
     let _turn = PLAYERS.acquire().await;
     let (world, checkpoint) =
         (client.world().clone(), client.checkpoint(region, tick, PLAY_PATIENCE).await?);
-    let mut mirror = blocking(move || Mirror::new(&world, checkpoint)).await;
-    let blocks = client.subscribe(region, Some(mirror.tick().next()))?;
-    while mirror.tick() < tick {
+    let mut ledger = blocking(move || Ledger::new(&world, checkpoint)).await;
+    let blocks = client.subscribe(region, Some(ledger.tick().next()))?;
+    while ledger.tick() < tick {
         let block = timeout(PLAY_PATIENCE, blocks.next_async()).await;
         let block = block.map_err(|_| Error::TimedOut(vec![region]))??;
-        mirror.apply_until(&block, tick)?;
+        ledger.apply_until(&block, tick)?;
     }
-    Ok(blocking(move || Count::new(&mirror)).await)
+    Ok(blocking(move || Count::new(&ledger)).await)
 }

@@ -2,11 +2,14 @@
 
 use std::sync::OnceLock;
 
-use baton_client::Mirror;
-use baton_protocol::{Kind, Kinds, Point, Rect, Tick};
+use baton_client::Verdicts;
+use baton_protocol::{Kind, Kinds, Point, Rect, RegionId, Tick};
 
 use super::{Counts, Grid};
-use crate::{filter::Filter, mirror::Picture};
+use crate::{
+    filter::Filter,
+    mirror::{Ledger, Picture},
+};
 
 /// A map's cells are 1 m wide, or 2, or 4, and so on. A count keeps its sums for so many such sides.
 const LEVELS: usize = 16;
@@ -15,6 +18,8 @@ const CELL_ENTITIES_MIN: usize = 8;
 
 /// How many of one kind are in the square with this south-west corner.
 type Sum = (Kind, Point, u32);
+/// An entity's kind and place, in 65,536ths of the region's sides.
+type Dot = (Kind, [u16; 2]);
 
 pub struct Count {
     pub tick: Tick,
@@ -23,12 +28,14 @@ pub struct Count {
     pub live: usize,
     pub closed: Kinds,
     bounds: Rect,
-    /// Each entity's kind and place, in 65,536ths of the region's sides.
-    pub dots: Vec<(Kind, [u16; 2])>,
+    pub dots: Vec<Dot>,
+    /// Those of the dots that are released, each with its destination and its release's number.
+    released: Vec<(RegionId, u64, Dot)>,
+    verdicts: Verdicts,
     sums: [OnceLock<Vec<Sum>>; LEVELS],
 }
 
-fn dot(Rect { min, max }: Rect, kind: Kind, Point { x, y }: Point) -> (Kind, [u16; 2]) {
+fn dot(Rect { min, max }: Rect, kind: Kind, Point { x, y }: Point) -> Dot {
     let share = |at: i32, min: i32, max: i32| {
         ((i64::from(at) - i64::from(min)) * 65_536 / i64::from(max - min)).clamp(0, 65_535) as u16
     };
@@ -37,16 +44,19 @@ fn dot(Rect { min, max }: Rect, kind: Kind, Point { x, y }: Point) -> (Kind, [u1
 
 impl Count {
     /// All that the region holds by its own account: live, set aside, or released with no verdict yet.
-    pub fn new(mirror: &Mirror) -> Self {
+    pub fn new(Ledger { mirror, verdicts, .. }: &Ledger) -> Self {
         let bounds = mirror.reckoning().bounds;
         let here = mirror.entities().chain(mirror.set_aside());
         let here = here.map(|entity| (entity.kind, mirror.position(entity)));
-        let crossing = mirror.frozen().flat_map(|frozen| {
-            frozen.members().map(|entity| (entity.kind, mirror.frozen_position(frozen)))
-        });
-        let dots = here.chain(crossing).map(|(kind, point)| dot(bounds, kind, point)).collect();
+        let released = Vec::from_iter(mirror.frozen().flat_map(|frozen| {
+            let at = mirror.frozen_position(frozen);
+            frozen.members().map(move |it| (frozen.to, frozen.number, dot(bounds, it.kind, at)))
+        }));
+        let here = here.map(|(kind, point)| dot(bounds, kind, point));
+        let dots = here.chain(released.iter().map(|(.., dot)| *dot)).collect();
+        let (verdicts, sums) = (verdicts.clone(), Default::default());
         let (tick, live, closed) = (mirror.tick(), mirror.entities().len(), mirror.closed());
-        Self { tick, is_current: false, live, closed, bounds, dots, sums: Default::default() }
+        Self { tick, is_current: false, live, closed, bounds, dots, released, verdicts, sums }
     }
 
     /// For each region that the picture has, the entities that it owns. The filter must pass them all.
@@ -58,8 +68,15 @@ impl Count {
             picture.visit_owned(region, everything, |it, at| dots.push(dot(bounds, it.kind, at)));
             let (tick, closed, is_current) =
                 (view.tick(), view.closed(), picture.is_current(region));
+            let mut crossing = picture.crossing(view, everything);
+            crossing.retain(|it| everything.passes(&it.seen));
+            let released =
+                Vec::from_iter(crossing.iter().map(|it| {
+                    (it.to, it.number, dot(bounds, it.seen.entity.kind, it.seen.position))
+                }));
+            let (verdicts, sums) = (view.verdicts().clone(), Default::default());
             let count =
-                Self { tick, is_current, live, closed, bounds, dots, sums: Default::default() };
+                Self { tick, is_current, live, closed, bounds, dots, released, verdicts, sums };
             (region, count.into())
         });
         counts.collect()
@@ -74,14 +91,26 @@ impl Count {
         }
     }
 
+    /// H6: those that it visits although another of these counts has accepted them. A destination forgets the refusals
+    /// that its source has heard of, so a later count cannot say.
+    pub fn taken(&self, region: RegionId, all: &Counts) -> impl Iterator<Item = (Kind, Point)> {
+        let taken = self.released.iter().filter(move |(to, number, _)| {
+            let there = all.get(to).filter(|it| it.tick <= self.tick);
+            there.is_some_and(|it| it.verdicts.has_accepted(region, *number))
+        });
+        taken.map(|(.., dot)| self.place_of(*dot))
+    }
+
     fn places(&self) -> impl Iterator<Item = (Kind, Point)> {
+        self.dots.iter().map(|dot| self.place_of(*dot))
+    }
+
+    fn place_of(&self, (kind, [x, y]): Dot) -> (Kind, Point) {
         let Rect { min, max } = self.bounds;
         let at = |share: u16, min: i32, max: i32| {
             min + ((i64::from(share) * i64::from(max - min)) >> 16) as i32
         };
-        let place =
-            move |[x, y]: [u16; 2]| Point { x: at(x, min.x, max.x), y: at(y, min.y, max.y) };
-        self.dots.iter().map(move |(kind, dot)| (*kind, place(*dot)))
+        (kind, Point { x: at(x, min.x, max.x), y: at(y, min.y, max.y) })
     }
 
     fn sums_by(&self, side: i32) -> Option<&[Sum]> {

@@ -259,7 +259,7 @@ pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Respo
     let work = move || {
         counts.extend(picture.iter().flat_map(|it| Count::of_each(it, &Filter::all(&world))));
         let density = Density::new(&world, &filter, grid, &counts);
-        to_json(&density.filled(&world, filter.kinds, grid, &squares)).into_bytes()
+        to_json(&density.filled(filter.kinds, grid, &squares)).into_bytes()
     };
     draw(&gateway, JSON, work).await
 }

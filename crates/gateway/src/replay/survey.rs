@@ -25,7 +25,7 @@ use crate::{
     api::{self, Health},
     density::Count,
     error::Result,
-    mirror::{Mirror, Picture, Source},
+    mirror::{Ledger, Mirror, Picture, Source},
     work::{blocking, heavy},
 };
 
@@ -144,16 +144,16 @@ impl Replay {
         // A region's first checkpoint may be from before the tick with which the replay begins.
         let checkpoint = self.checkpoint(region, None, at.max(self.ticks.start), u64::MAX).await?;
         let count = move || {
-            let mut mirror = baton_client::Mirror::new(self.world(), checkpoint);
-            if mirror.tick() < at {
-                let mut blocks = self.blocks_after(region, mirror.tick())?;
-                while mirror.tick() < at
+            let mut ledger = Ledger::new(self.world(), checkpoint);
+            if ledger.tick() < at {
+                let mut blocks = self.blocks_after(region, ledger.tick())?;
+                while ledger.tick() < at
                     && let Some(block) = blocks.next()
                 {
-                    mirror.apply_until(&*block?, at)?;
+                    ledger.apply_until(&*block?, at)?;
                 }
             }
-            Ok(Count::new(&mirror).into())
+            Ok(Count::new(&ledger).into())
         };
         heavy(count).await
     }

@@ -1,7 +1,8 @@
 //! A watch of more regions than the mirror could follow, for entities that the regions' indexes list.
 //!
 //! A few times a second it asks one replica of each chain how the lists of its classes have changed. It follows only
-//! a region in which one of those is crowded. Servers keep no old lists, so it leaves out the ticks in between.
+//! a region in which one of those is crowded, or whose verdict is in doubt. Servers keep no old lists, so it leaves
+//! out the ticks in between.
 
 use std::{collections::BTreeSet, mem};
 
@@ -11,12 +12,8 @@ use futures_util::{FutureExt, future::BoxFuture};
 use tokio::sync::watch;
 
 use super::{
-    REGIONS_MAX, Watch,
-    beat::Timekeeper,
-    run::End,
-    updates::Updates,
-    vigil::Vigil,
-    wide_table::{Copies, WideTable},
+    REGIONS_MAX, Watch, beat::Timekeeper, copies::Copies, run::End, updates::Updates, vigil::Vigil,
+    wide_table::WideTable,
 };
 use crate::{
     api,
@@ -139,10 +136,17 @@ impl<'a> WideRun<'a> {
         if !beat.time.phase.is_running() && unproven.clone().count() <= UNPROVEN_REGIONS_MAX {
             whole.extend(unproven);
         }
-        let _followed = Vec::from_iter(whole.iter().map(|it| all.mirror.follow(*it, tick)));
-        let picture = Picture::latest(&all.mirror, &whole, (tick, &beat.schedule), PATIENCE).await;
+        let picture_of = async |regions: &[RegionId]| {
+            let _followed = Vec::from_iter(regions.iter().map(|it| all.mirror.follow(*it, tick)));
+            Picture::latest(&all.mirror, regions, (tick, &beat.schedule), PATIENCE).await
+        };
+        let mut copies = Copies::judged(lists, picture_of(&whole).await, filter.clone()).await;
+        if !copies.judges.is_empty() {
+            whole.extend(copies.judges.iter().take(REGIONS_MAX));
+            copies.picture = picture_of(&whole).await;
+        }
         self.last = (tick, beat.schedule.due_us(tick));
-        Ok(Copies { lists, picture })
+        Ok(copies)
     }
 
     fn stale(&self, copies: &Copies) -> Vec<api::Stale> {

@@ -1,7 +1,6 @@
 //! What the reader of a [wide watch](super::wide) has, and what it must be told so that it matches the regions' lists.
 //!
-//! Lists have no verdicts. An entity's copy with the most hops is its owner's, since an arrival adds one. So only one
-//! that is retired, or loses its label, before its source has heard that it arrived is shown as crossing for too long.
+//! An entity's copy with the most hops is its owner's, since an arrival adds one.
 
 use std::{
     cell::LazyCell,
@@ -9,57 +8,14 @@ use std::{
     sync::Arc,
 };
 
-use baton_client::{Reckoning, RegionLists};
 use baton_protocol::*;
 use rustc_hash::FxHashMap;
 
-use super::updates::News;
-use crate::{filter::Filter, mirror::Picture, seen::Seen};
+use super::{copies::Copies, updates::News};
+use crate::{filter::Filter, seen::Seen};
 
 /// Each place is rounded by itself, so a reader's reckoning may be out by this much.
 const ROUNDING_MM: u32 = 2;
-
-/// What the regions hold, as far as it is known at the picture's tick. No region is in both parts.
-pub struct Copies {
-    pub lists: RegionLists,
-    pub picture: Picture,
-}
-
-impl Copies {
-    pub fn heard_to(&self, region: RegionId) -> Option<Tick> {
-        let listed = self.lists.regions.get(&region).map(|it| it.tick);
-        listed.or_else(|| self.picture.view(region).map(|view| view.tick()))
-    }
-
-    /// Some of them do not pass the filter.
-    fn visit(&self, world: &World, filter: &Filter, mut visit: impl FnMut(Seen)) {
-        for (region, all) in &self.lists.regions {
-            let bounds = world.region(*region).bounds;
-            let at = Reckoning { bounds, tick_hz: world.tick_hz(), tick: all.tick };
-            all.lists.members(&self.lists.classes).for_each(|it| visit(see(*region, at, it)));
-        }
-        for view in self.picture.views(filter) {
-            let live = view.rows(filter).into_iter().map(|row| view.see(row));
-            let frozen = view.released(filter, |_| Tick::NEVER).into_iter().map(|it| it.seen);
-            live.chain(frozen).chain(view.set_aside()).for_each(&mut visit);
-        }
-    }
-}
-
-fn see(region: RegionId, at: Reckoning, member: &ClassMember) -> Seen {
-    let ClassMember { entity, vehicle, held_as } = member;
-    let (position, velocity) = at.of_member(member);
-    Seen {
-        entity: entity.clone(),
-        region,
-        tick: at.tick,
-        position,
-        velocity,
-        altitude: vehicle.as_ref().unwrap_or(entity).extras.fix.and_then(|fix| fix.altitude),
-        crossing_to: if let HeldAs::Released { to, .. } = held_as { Some(*to) } else { None },
-        is_set_aside: *held_as == HeldAs::SetAside,
-    }
-}
 
 struct Shown {
     /// As the reader was last told.
@@ -119,15 +75,22 @@ impl WideTable {
         let is_sure = |it: &Seen| it.tick == copies.picture.tick() && it.crossing_to.is_none();
         let mut newest = FxHashMap::with_capacity_and_hasher(self.hops.len(), Default::default());
         let mut apart = Vec::new();
-        copies.visit(&self.world, &self.filter, |mut seen| match newest.entry(seen.entity.id) {
-            _ if seen.is_set_aside => apart.push(seen),
-            Entry::Vacant(place) => _ = place.insert(seen),
-            Entry::Occupied(mut best) => {
-                let rank = |it: &Seen| (it.entity.hops, is_sure(it), it.tick);
-                if rank(&seen) > rank(best.get()) {
-                    seen = best.insert(seen);
+        copies.visit(&self.world, &self.filter, |mut seen, is_taken| {
+            match newest.entry(seen.entity.id) {
+                // Its arrival has added a hop, which puts any earlier release out of date too.
+                _ if is_taken => {
+                    let most = self.hops.entry(seen.entity.id).or_default();
+                    *most = seen.entity.hops.saturating_add(1).max(*most);
                 }
-                apart.extend(is_sure(&seen).then_some(seen));
+                _ if seen.is_set_aside => apart.push(seen),
+                Entry::Vacant(place) => _ = place.insert(seen),
+                Entry::Occupied(mut best) => {
+                    let rank = |it: &Seen| (it.entity.hops, is_sure(it), it.tick);
+                    if rank(&seen) > rank(best.get()) {
+                        seen = best.insert(seen);
+                    }
+                    apart.extend(is_sure(&seen).then_some(seen));
+                }
             }
         });
         self.hops.retain(|id, _| newest.contains_key(id) || self.shown.contains_key(id));

@@ -13,6 +13,8 @@ pub struct ListChanges {
     pub names: Option<Hash>,
     /// In order of class.
     pub changes: Vec<(EntityClass, ListChange)>,
+    /// Those that have risen.
+    pub arrivals: ArrivalMarks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,7 +41,7 @@ impl ListChanges {
     pub fn between(known: Option<Sides>, (names, new): Sides, classes: &ClassChoice) -> Self {
         let none = ClassLists::default();
         let old = known.map_or(&none, |(_, lists)| lists);
-        let changed = new.0.iter().filter(|(class, list)| {
+        let changed = new.classes.iter().filter(|(class, list)| {
             old.get(*class).is_none_or(|before| before.hash() != list.hash())
         });
         let mut changes = Vec::from_iter(changed.map(|(class, list)| {
@@ -53,11 +55,13 @@ impl ListChanges {
             };
             (*class, change)
         }));
-        let gone = old.0.iter().filter(|(class, _)| new.get(*class).is_none());
+        let gone = old.classes.iter().filter(|(class, _)| new.get(*class).is_none());
         changes.extend(gone.map(|(class, _)| (*class, ListChange::Gone)));
         changes.sort_unstable_by_key(|(class, _)| *class);
         let names = Some(names).filter(|new| known.is_none_or(|(old, _)| old != *new));
-        Self { is_from_known: known.is_some(), names, changes }
+        let mut arrivals = new.arrivals.clone();
+        arrivals.retain(|source, mark| old.arrivals.get(source) != Some(mark));
+        Self { is_from_known: known.is_some(), names, changes, arrivals }
     }
 
     pub fn applied_to(&self, known: Option<&TickLists>, tick: Tick) -> Option<TickLists> {
@@ -66,6 +70,7 @@ impl ListChanges {
             return None;
         }
         let mut lists = known.map(|it| it.lists.clone()).unwrap_or_default();
+        lists.arrivals.extend(&self.arrivals);
         for (class, change) in &self.changes {
             let before = lists.get(*class).map_or(&[][..], ClassList::members);
             let member = |change: &MemberChange| match change {

@@ -3,7 +3,7 @@
 //! They are few, so each is hashed whenever it changes. A reader can then have one class of them, with proof that
 //! none is left out, and needs no checkpoint and no events.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -69,6 +69,7 @@ pub enum HeldAs {
     Released {
         to: RegionId,
         tick: Tick,
+        number: u64,
     },
     SetAside,
 }
@@ -106,31 +107,43 @@ impl ClassList {
     }
 }
 
-/// In order of class. One that is neither crowded nor has a member is left out.
+/// For each neighbour, a number of its releases. None from there on has brought a notable entity. It rises only when
+/// one arrives or a checkpoint is due, so other crossings change no root. A zero is left out.
+pub type ArrivalMarks = BTreeMap<RegionId, u64>;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ClassLists(pub Vec<(EntityClass, ClassList)>);
+pub struct ClassLists {
+    /// In order of class. One that is neither crowded nor has a member is left out.
+    pub classes: Vec<(EntityClass, ClassList)>,
+    pub arrivals: ArrivalMarks,
+}
 
 impl ClassLists {
     pub fn hash(&self) -> Hash {
-        let hashes = Vec::from_iter(self.0.iter().map(|(class, list)| (*class, list.hash())));
-        Hash::of(Domain::ClassLists, &hashes)
+        let hashes = Vec::from_iter(self.classes.iter().map(|(class, list)| (*class, list.hash())));
+        Hash::of(Domain::ClassLists, &(hashes, &self.arrivals))
+    }
+
+    /// H6: whether the region may have accepted a neighbour's release of a notable entity. If so, it has judged it.
+    pub fn may_have_accepted(&self, source: RegionId, number: u64) -> bool {
+        self.arrivals.get(&source).is_some_and(|mark| number < *mark)
     }
 
     pub fn get(&self, class: EntityClass) -> Option<&ClassList> {
-        Some(&self.0[self.0.binary_search_by_key(&class, |(it, _)| *it).ok()?].1)
+        Some(&self.classes[self.classes.binary_search_by_key(&class, |(it, _)| *it).ok()?].1)
     }
 
     pub fn set(&mut self, class: EntityClass, list: Option<ClassList>) {
-        match (self.0.binary_search_by_key(&class, |(it, _)| *it), list) {
-            (Ok(place), Some(list)) => self.0[place].1 = list,
-            (Ok(place), None) => drop(self.0.remove(place)),
-            (Err(place), Some(list)) => self.0.insert(place, (class, list)),
+        match (self.classes.binary_search_by_key(&class, |(it, _)| *it), list) {
+            (Ok(place), Some(list)) => self.classes[place].1 = list,
+            (Ok(place), None) => drop(self.classes.remove(place)),
+            (Err(place), Some(list)) => self.classes.insert(place, (class, list)),
             (Err(_), None) => {}
         }
     }
 
     fn chosen(&self, classes: &ClassChoice) -> impl Iterator<Item = &ClassList> {
-        self.0.iter().filter(|(class, _)| classes.has(*class)).map(|(_, list)| list)
+        self.classes.iter().filter(|(class, _)| classes.has(*class)).map(|(_, list)| list)
     }
 
     pub fn members(&self, classes: &ClassChoice) -> impl Iterator<Item = &Hashed<ClassMember>> {
@@ -153,7 +166,7 @@ impl ClassLists {
             HeldAs::Released { to, .. } if !world.neighbours(region).contains(&to) => false,
             _ => member.entity.class() == class,
         };
-        self.0.iter().all(|(class, list)| list.members().iter().all(|it| fits(*class, it)))
+        self.classes.iter().all(|(class, list)| list.members().iter().all(|it| fits(*class, it)))
     }
 }
 

@@ -20,7 +20,7 @@ impl Lists {
     pub fn of(state: &State) -> Self {
         let mut touches = Vec::new();
         state.visit_held(|it| touches.extend(it.is_notable().then(|| (it.class(), it.id, 1))));
-        let all = ClassLists::default();
+        let all = ClassLists { classes: Vec::new(), arrivals: all_judged(state) };
         let none = Self { hash: all.hash(), all, crowds: BTreeMap::new() };
         none.after(state, &mut touches).unwrap_or(none)
     }
@@ -29,9 +29,13 @@ impl Lists {
         self.hash
     }
 
-    /// Whether any crowded class might be listed again.
-    pub fn may_have_thinned(&self) -> bool {
-        self.crowds.values().any(|members| *members <= LIST_MEMBERS_MAX)
+    /// What [`Lists::of`] would give. Only a crowded class that might be listed again makes it read the entities.
+    pub fn afresh(&self, state: &State) -> Self {
+        if self.crowds.values().any(|members| *members <= LIST_MEMBERS_MAX) {
+            return Self::of(state);
+        }
+        let all = ClassLists { classes: self.all.classes.clone(), arrivals: all_judged(state) };
+        Self { hash: all.hash(), all, crowds: self.crowds.clone() }
     }
 
     /// After the next tick, which has left this state. `None` if that is the same.
@@ -40,6 +44,8 @@ impl Lists {
             return None;
         }
         let (mut all, mut crowds) = (self.all.clone(), self.crowds.clone());
+        let arrivals = state.population.notes.arrivals.iter();
+        all.arrivals.extend(arrivals.map(|(source, number)| (*source, number + 1)));
 
         // A stampede's touches are not worth sorting.
         let mut changes = BTreeMap::<_, isize>::new();
@@ -68,6 +74,12 @@ impl Lists {
         }
         Some(Self { hash: all.hash(), all, crowds })
     }
+}
+
+/// A checkpoint does not say which releases brought notable entities, so any that is judged may have.
+fn all_judged(state: &State) -> ArrivalMarks {
+    let judged = state.borders.iter().map(|it| (it.state().neighbour, it.settled_and_judged().1));
+    judged.filter(|(_, judged)| *judged > 0).collect()
 }
 
 /// The touches are of one class, and in order.
@@ -106,7 +118,7 @@ fn visit_copies(
     for crossing in crossings.of(id) {
         let open = borders.get(crossing.to).and_then(|it| it.open_release(crossing.number));
         let (tick, Release { traveller, riders }) = open.expect("a crossing's release is open");
-        let held_as = HeldAs::Released { to: crossing.to, tick };
+        let held_as = HeldAs::Released { to: crossing.to, tick, number: crossing.number };
         match riders.iter().find(|it| it.entity.id == id) {
             Some(rider) => visit(&rider.entity, Some(&traveller.entity), held_as),
             None => visit(&traveller.entity, None, held_as),

@@ -14,6 +14,8 @@ pub(crate) struct Notes {
     pub names: Vec<KeyChange>,
     /// Notable entities that may have changed, each with how many more copies of it are held.
     pub notable: Vec<(EntityClass, EntityId, i32)>,
+    /// The releases that have brought notable entities, by source and number, in the order of their verdicts.
+    pub arrivals: Vec<(RegionId, u64)>,
     /// The notable riders, by vehicle and id. Their places change with their vehicles'.
     riders: BTreeMap<(EntityId, EntityId), EntityClass>,
 }
@@ -55,5 +57,6 @@ impl Notes {
     pub fn clear(&mut self) {
         recycle(&mut self.names);
         recycle(&mut self.notable);
+        recycle(&mut self.arrivals);
     }
 }

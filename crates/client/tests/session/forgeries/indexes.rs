@@ -308,7 +308,7 @@ fn nobody_can_be_left_out_of_a_list() {
     for edit in edits {
         assert!(is_shunned_for(&lists_at(249), |_, mut excerpt| {
             let IndexPart::Lists(all) = &mut excerpt.part else { panic!("it has no lists") };
-            let hash = all.applied_to(None, Tick(0)).unwrap().lists.0[0].1.hash();
+            let hash = all.applied_to(None, Tick(0)).unwrap().lists.classes[0].1.hash();
             edit(&mut all.changes[0].1, hash);
             excerpt
         }));

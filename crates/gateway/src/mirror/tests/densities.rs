@@ -1,7 +1,10 @@
 //! The density of a world in which many are crossing at any tick.
 
 use super::*;
-use crate::density::{Count, Density, Grid};
+use crate::{
+    density::{Count, Density, Grid, OwnedSquares},
+    mirror::Ledger,
+};
 
 #[test]
 fn the_density_of_live_regions_counts_everyone_once_under_their_owner() {
@@ -31,11 +34,10 @@ fn the_density_of_live_regions_counts_everyone_once_under_their_owner() {
 #[test]
 fn a_region_that_is_counted_alone_counts_those_that_it_has_released_until_it_has_their_verdicts() {
     let history = play(&mut Dice::seed_from_u64(0));
-    let mut mirror =
-        baton_client::Mirror::new(&history.fixture.world, history.genesis(RegionId(0)));
+    let mut ledger = Ledger::new(&history.fixture.world, history.genesis(RegionId(0)));
     let (mut held, mut crossing) = (EACH, 0);
     for block in &history.blocks[0] {
-        mirror.apply(block).unwrap();
+        ledger.apply_until(block, Tick::NEVER).unwrap();
         for (_, event) in block.events() {
             match event {
                 Event::Arrived { .. } => held += 1,
@@ -43,7 +45,7 @@ fn a_region_that_is_counted_alone_counts_those_that_it_has_released_until_it_has
                 _ => {}
             }
         }
-        let count = Count::new(&mirror);
+        let (count, mirror) = (Count::new(&ledger), &ledger.mirror);
         assert_eq!(count.dots.len(), held, "at tick {}", mirror.tick());
         crossing += held - mirror.entities().len();
     }
@@ -51,12 +53,37 @@ fn a_region_that_is_counted_alone_counts_those_that_it_has_released_until_it_has
 }
 
 #[test]
+fn regions_that_are_counted_apart_at_one_tick_count_everyone_once() {
+    let history = play(&mut Dice::seed_from_u64(0));
+    let (world, filter) = (&history.fixture.world, Filter::all(&history.fixture.world));
+    let ledger = |region| Ledger::new(world, history.genesis(region));
+    let mut ledgers = Vec::from_iter(world.region_ids().map(ledger));
+    let sheet = history.sheet(RegionId(0));
+    for (at, tick) in (1..=TICKS).map(Tick).enumerate() {
+        let mut counts = BTreeMap::new();
+        for (region, ledger) in world.region_ids().zip(&mut ledgers) {
+            ledger.apply_until(&history.blocks[region.index()][at], tick).unwrap();
+            counts.insert(region, Arc::new(Count::new(ledger)));
+        }
+        // The mirror has the first region.
+        sheet.write().apply(&history.blocks[0][at]).unwrap();
+        let picture = Picture::new(tick, tick, View::new(sheet.clone(), tick));
+        counts.extend(Count::of_each(&picture, &filter));
+        let grid = Grid { area: filter.area, columns: 2, rows: 2 };
+        let density = serde_json::to_value(Density::new(world, &filter, grid, &counts)).unwrap();
+        let mut owned = [0; 4];
+        history.owners[at + 1].values().for_each(|(region, _)| owned[region.index()] += 1);
+        assert_eq!(density["counts"], serde_json::json!(owned), "at tick {tick}");
+    }
+}
+
+#[test]
 fn squares_that_are_summed_once_have_what_each_entity_would_add() {
     let history =
         play_in(crowd_of(600, Quotas::LIFTED.motion_bytes_per_s), &mut Dice::seed_from_u64(0));
-    let sheet = history.sheet(RegionId(3));
-    history.blocks[3].iter().for_each(|block| sheet.write().apply(block).unwrap());
-    let count = Count::new(&sheet.read().ledger.mirror);
+    let mut ledger = Ledger::new(&history.fixture.world, history.genesis(RegionId(3)));
+    history.blocks[3].iter().for_each(|block| ledger.apply_until(block, Tick::NEVER).unwrap());
+    let count = Count::new(&ledger);
     let mut were_summed = 0;
     for side in (0..12).map(|level| 1_000 << level) {
         let squares = |asked| {
@@ -85,14 +112,14 @@ fn squares_are_summed_exactly_into_larger_ones_and_serve_no_other_cells() {
             let Rect { min, max } = layout.area(square);
             [((max.x - min.x) * (max.y - min.y) / 1_000_000) as u32, 0, 0, (square == 0).into()]
         };
-        (region, (Tick(40), (0..layout.count()).map(count).collect()))
+        let squares = (Tick(40), (0..layout.count()).map(count).collect());
+        (region, OwnedSquares::new(world.region(region).bounds, squares))
     });
     let owned = counted.collect();
     let cells = |grid: Grid, key: &str| -> Vec<u32> {
         assert!(grid.is_made_of_squares(&world, &filter.regions));
         let density = Density::new(&world, &filter, grid, &Default::default());
-        let density =
-            serde_json::to_value(density.filled(&world, filter.kinds, grid, &owned)).unwrap();
+        let density = serde_json::to_value(density.filled(filter.kinds, grid, &owned)).unwrap();
         assert_eq!(density["loading"], serde_json::json!([]));
         serde_json::from_value(density[key].clone()).unwrap()
     };
@@ -102,6 +129,12 @@ fn squares_are_summed_exactly_into_larger_ones_and_serve_no_other_cells() {
         [128 * 128, 128 * 128, 44 * 128, 128 * 72, 128 * 72, 44 * 72]
     );
     assert_eq!(cells(squares, "fire"), [4, 2, 0, 0, 0, 0]);
+    for side in [8, 16, 24, 48, 64, 256, 512, 1_024] {
+        let grid = Grid::of_squares(filter.area, 1_000 * side);
+        let span = |all: i32| (0..all).step_by(side as usize).map(move |at| side.min(all - at));
+        let areas = span(200).flat_map(|high| span(300).map(move |wide| (high * wide) as u32));
+        assert_eq!(cells(grid, "counts"), Vec::from_iter(areas), "cells of {side} m");
+    }
     let cut = Grid { area: filter.area, columns: 30, rows: 20 };
     for grid in [cut, Grid::of_squares(filter.area, 4_000), Grid::of_squares(filter.area, 12_000)] {
         assert!(!grid.is_made_of_squares(&world, &filter.regions));

@@ -153,7 +153,7 @@ async fn watcher(
     let (mut table, mut resume, mut tried) = (Owners::new(), None, Tried::default());
     let (every_ticks, dawdles) = ([1, 1, 7, 40][dice.random_range(0..4)], dice.random_bool(0.5));
     let (began, mut filter) = (Instant::now(), Filter::new(&history.fixture.world, None).unwrap());
-    if !history.lists[0][0].lists.0.is_empty() {
+    if !history.lists[0][0].lists.classes.is_empty() {
         filter.kinds = Kinds::from_iter([Kind::Aircraft]);
     }
     sleep(Duration::from_millis(dice.random_range(0..8_000))).await;

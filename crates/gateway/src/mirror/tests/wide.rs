@@ -18,6 +18,53 @@ fn wide_watchers_have_the_true_owners_whenever_nothing_is_stale_and_lose_nobody_
     assert!(all.iter().any(|it| it.exact > 10) && all.iter().any(|it| it.stale > 3));
 }
 
+/// Real lists, from which every live copy is taken, as if each had been retired in the tick of its arrival.
+#[test]
+fn one_that_is_retired_as_it_arrives_is_gone_at_once_and_one_that_is_refused_is_not() {
+    let crowd = crowd_of_kind(Kind::Aircraft, EACH, Quotas::LIFTED.motion_bytes_per_s);
+    let history = play_in(crowd, &mut Dice::seed_from_u64(0));
+    let (world, filter) = (&history.fixture.world, Filter::all(&history.fixture.world));
+    let sheets = Vec::from_iter(world.region_ids().map(|it| history.sheet(it)));
+    let (mut accepted, mut kept, mut refusals) = (0, 0, 0);
+    for (at, tick) in (1..=TICKS).map(Tick).enumerate() {
+        let mut whole = RegionLists::none_of(ClassChoice::all());
+        for (region, sheet) in world.region_ids().zip(&sheets) {
+            sheet.write().apply(&history.blocks[region.index()][at]).unwrap();
+            whole.regions.insert(region, history.lists[region.index()][at].clone());
+        }
+        let (mut lists, mut truth) = (whole.clone(), Owners::new());
+        for (region, all) in &mut lists.regions {
+            for (_, list) in &mut Arc::make_mut(all).lists.classes {
+                let released = list.members().iter().filter(|it| it.held_as != LIVE);
+                *list = ClassList::of(released.cloned().collect());
+                for Entity { id, hops, .. } in list.members().iter().map(|it| &*it.entity) {
+                    match history.owners[at + 1][id] == (*region, *hops) {
+                        true => _ = truth.insert(*id, (*region, *hops)),
+                        false => accepted += 1,
+                    }
+                }
+            }
+        }
+        let unjudged =
+            |lists| Copies { lists, picture: Picture::new(tick, tick, []), judges: [].into() };
+        // With the live copies, only a refusal needs a judge.
+        for judge in unjudged(whole).doubts(&filter) {
+            let mut events = history.blocks[judge.index()][..=at].iter().flat_map(|it| it.events());
+            assert!(events.any(|(_, it)| matches!(it, Event::Refused { .. })), "at tick {tick}");
+            refusals += 1;
+        }
+        let mut copies = unjudged(lists);
+        copies.judges = copies.doubts(&filter);
+        assert!(copies.judges.iter().all(|it| copies.heard_to(*it).is_none()), "it must be stale");
+        let views = copies.judges.iter().map(|it| View::new(sheets[it.index()].clone(), tick));
+        copies.picture = Picture::new(tick, tick, views.flatten());
+        let news = WideTable::new(world.clone(), filter.clone()).news(&copies);
+        assert_eq!(owners(&news.put), truth, "at tick {tick}");
+        kept += truth.len();
+    }
+    assert!(accepted > 50 && kept > 50 && refusals > 0, "it tried too little");
+}
+
 /// A row of ten regions, and one aircraft.
 struct Row {
     table: WideTable,
@@ -53,18 +100,20 @@ impl Row {
                     })]),
                 )
             });
-            let lists = TickLists { tick, names: Hash::ZERO, lists: ClassLists(own.collect()) };
+            let lists = ClassLists { classes: own.collect(), ..Default::default() };
+            let lists = TickLists { tick, names: Hash::ZERO, lists };
             self.lists.regions.insert(RegionId(region), lists.into());
         }
         let picture = Picture::new(tick, tick, []);
-        let news = self.table.news(&Copies { lists: self.lists.clone(), picture });
+        let (lists, judges) = (self.lists.clone(), Default::default());
+        let news = self.table.news(&Copies { lists, picture, judges });
         let regions = |all: Vec<Seen>| all.iter().map(|it| it.region.0).collect();
         (regions(news.put), news.gone.len(), regions(news.set_aside))
     }
 }
 
 const LIVE: HeldAs = HeldAs::Live;
-const RELEASED: HeldAs = HeldAs::Released { to: RegionId(1), tick: Tick(1) };
+const RELEASED: HeldAs = HeldAs::Released { to: RegionId(1), tick: Tick(1), number: 0 };
 
 #[test]
 fn one_that_vanishes_is_kept_only_while_it_could_be_in_a_stale_region() {
