@@ -120,7 +120,7 @@ The liar `mislead` hides entities from counts, searches and lists (`lab/drill/sr
 
 ## What a tester found
 
-[G1850](bugs/G1850-a-wide-watch-kept-one-that-was-retired.md), [G1851](bugs/G1851-a-paused-density-counted-crossers-twice.md) and [G1852](bugs/G1852-a-large-map-downloaded-its-world.md) are fixed.
+[G1850](bugs/G1850-a-wide-watch-kept-one-that-was-retired.md), [G1851](bugs/G1851-a-paused-density-counted-crossers-twice.md), [G1852](bugs/G1852-a-large-map-downloaded-its-world.md) and [G1853](bugs/G1853-a-density-moved-entities-over-a-line.md) are fixed.
 A search that lists answered did not tell the client that it had shown that tick, as other reads do so that "now" never goes back. It does now. No run showed a wrong answer from that.
 
 **How a watch learns a verdict.** None of these was timed.
@@ -131,6 +131,8 @@ A search that lists answered did not tell the client that it had shown that tick
 | the destination lists those who have just vanished | no. A source can be cut off for longer than any such list lasts, and a checkpoint does not hold it |
 | each tick's root has the number of verdicts on each border | no. The root would change in nearly every tick, and the headers on links with it |
 | **a mark that rises only when a notable entity arrives, or a checkpoint is due** | chosen. The root changes in such a tick anyway |
+
+The first version of the fix dropped an accepted release before it compared hops, so an earlier release of the same entity came back. Its test caught that.
 
 ### The density in a pause
 

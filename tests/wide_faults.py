@@ -11,6 +11,7 @@ import http.client
 import json
 import os
 import random
+import re
 import subprocess
 import threading
 import time
@@ -160,6 +161,8 @@ def mislead(world, number, seconds):
     orders = {"delay": instant, "jitter": instant, "deaf_to": [], "skew_us": 0}
     orders |= {"may_lose_power": False, "may_tamper": True, "lies": [lie]}
     words = [BATON_LAB, "drill-server", world.folder, "--server", number, "--runner", os.getpid()]
+    addresses = re.findall(r'address = "(.*)"', (world.folder / "world.toml").read_text())
+    words += ["--listen", addresses[number]]
     with away(world, number):
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         liar = subprocess.Popen(list(map(str, words)), text=True, **pipes)
@@ -173,11 +176,12 @@ def mislead(world, number, seconds):
 
 def play_faults(world, users):
     def set_closed(*kinds):
-        for gateway, region in [(users.writer, 0), (users.borrower, 1)]:
-            with contextlib.suppress(*BROKEN):  # Only its steward may.
-                gateway.json(
-                    "/v1/command", {"close": {"region": region, "kinds": kinds}}, "control"
-                )
+        for gateway in [users.writer, users.borrower]:
+            token = f"Bearer {gateway.token('control')}"
+            for region in range(4):
+                with contextlib.suppress(*BROKEN):  # Only its steward may.
+                    close = {"close": {"region": region, "kinds": kinds}}
+                    gateway.open("/v1/command", close, Authorization=token).close()
 
     time.sleep(8)
     set_closed("aircraft")
@@ -226,7 +230,8 @@ def test_wide_reads_are_right_while_servers_and_a_gateway_fail(make_world, tmp_p
     users.ends.set()
     recorder.kill()
     world.run("record", "kept", "--until", last)
-    print(world.run("audit", "kept"), dict(users.tally), sep="\n")
+    print(audit := world.run("audit", "kept"), dict(users.tally), sep="\n")
+    assert " 0 refused" not in audit
 
     truth = collections.defaultdict(dict)
     for it in exported(world):

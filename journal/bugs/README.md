@@ -495,6 +495,7 @@ open at format 10.
 - [G1850](G1850-a-wide-watch-kept-one-that-was-retired.md): A wide watch kept an entity that had been retired
 - [G1851](G1851-a-paused-density-counted-crossers-twice.md): A density in a pause counted some entities twice
 - [G1852](G1852-a-large-map-downloaded-its-world.md): The map of a large world downloaded every entity
+- [G1853](G1853-a-density-moved-entities-over-a-line.md): A density counted an entity in the next cell
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks

@@ -1,4 +1,4 @@
-//! Where one region's entities were at one tick, in six bytes each.
+//! Where one region's entities were at one tick, in eight bytes each.
 
 use std::sync::OnceLock;
 
@@ -18,8 +18,10 @@ const CELL_ENTITIES_MIN: usize = 8;
 
 /// How many of one kind are in the square with this south-west corner.
 type Sum = (Kind, Point, u32);
-/// An entity's kind and place, in 65,536ths of the region's sides.
-type Dot = (Kind, [u16; 2]);
+/// An entity's kind and exact place. No place is negative.
+type Dot = u64;
+const PLACE_BITS: u32 = 31;
+const _: () = assert!(Kind::ALL.len() <= 1 << (Dot::BITS - 2 * PLACE_BITS));
 
 pub struct Count {
     pub tick: Tick,
@@ -35,11 +37,14 @@ pub struct Count {
     sums: [OnceLock<Vec<Sum>>; LEVELS],
 }
 
-fn dot(Rect { min, max }: Rect, kind: Kind, Point { x, y }: Point) -> Dot {
-    let share = |at: i32, min: i32, max: i32| {
-        ((i64::from(at) - i64::from(min)) * 65_536 / i64::from(max - min)).clamp(0, 65_535) as u16
-    };
-    (kind, [share(x, min.x, max.x), share(y, min.y, max.y)])
+fn dot(bounds: Rect, kind: Kind, point: Point) -> Dot {
+    let Point { x, y } = bounds.clamp(point);
+    (kind as u64) << (2 * PLACE_BITS) | (y as u64) << PLACE_BITS | x as u64
+}
+
+fn place_of(dot: Dot) -> (Kind, Point) {
+    let at = |shift: u32| (dot >> shift) as i32 & i32::MAX;
+    (Kind::ALL[(dot >> (2 * PLACE_BITS)) as usize], Point { x: at(0), y: at(PLACE_BITS) })
 }
 
 impl Count {
@@ -98,19 +103,11 @@ impl Count {
             let there = all.get(to).filter(|it| it.tick <= self.tick);
             there.is_some_and(|it| it.verdicts.has_accepted(region, *number))
         });
-        taken.map(|(.., dot)| self.place_of(*dot))
+        taken.map(|(.., dot)| place_of(*dot))
     }
 
     fn places(&self) -> impl Iterator<Item = (Kind, Point)> {
-        self.dots.iter().map(|dot| self.place_of(*dot))
-    }
-
-    fn place_of(&self, (kind, [x, y]): Dot) -> (Kind, Point) {
-        let Rect { min, max } = self.bounds;
-        let at = |share: u16, min: i32, max: i32| {
-            min + ((i64::from(share) * i64::from(max - min)) >> 16) as i32
-        };
-        (kind, Point { x: at(x, min.x, max.x), y: at(y, min.y, max.y) })
+        self.dots.iter().map(|dot| place_of(*dot))
     }
 
     fn sums_by(&self, side: i32) -> Option<&[Sum]> {
@@ -131,5 +128,21 @@ impl Count {
         };
         (cells <= self.dots.len() / CELL_ENTITIES_MIN)
             .then(|| &self.sums[level].get_or_init(sum)[..])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_that_stands_on_the_line_between_two_cells_is_not_moved_over_it() {
+        for side in [1_000_000, i32::MAX] {
+            let bounds = Rect { min: Point::default(), max: Point { x: side, y: side } };
+            let point = Point { x: 256_000, y: side - 1 };
+            for kind in Kind::ALL {
+                assert_eq!(place_of(dot(bounds, kind, point)), (kind, point));
+            }
+        }
     }
 }

@@ -39,7 +39,7 @@ const COUNT_TIME: Duration = Duration::from_secs(1);
 /// A region keeps so many counts, even if nobody has wanted them for `IDLE`.
 const IDLE_MAX: usize = 4;
 const IDLE: Duration = Duration::from_secs(20);
-/// A viewer who rests needs three of each region, at six bytes for each entity.
+/// A viewer who rests needs three of each region, at eight bytes for each entity.
 pub(super) const COUNTS_MAX: usize = 96;
 /// Viewers who play ask for a new tick each time, and must not push out those who rest.
 const ASKED_MAX: usize = 4_096;
