@@ -57,3 +57,7 @@ So the tail was of Baton's own making, and comes first. After that the machines 
 ## A third question
 
 The pacer, the clients' backlog, the packets and heavy blocks have all changed. Where has the bottleneck moved, and do reports, recorders and a gateway fit beside the rest?
+
+## A fourth question
+
+With a million reports a second, 96% of them failed, since each feeder read every region. That is mended at a sixteenth of the servers. Does it hold among 800?
