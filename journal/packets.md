@@ -38,7 +38,7 @@ The changes were measured together. Each row of the table shows mostly one of th
 | A late seat asks its neighbours to send it none | not measured by itself. It is meant for one slow machine among quick ones |
 
 A commit is late at half of `usual_lag`, which is 54 ms at a round trip of 30. It takes four such blocks to stop hurrying, and up to 40 punctual ones to begin again.
-A seat decides once for each block, since its notice promises its seal. So the model of notices still holds: it never required a notice to be sent. It does not cover a spared seat, which has the certificate from its partners, a hop later.
+A seat decides once for each block, since its notice promises its seal. So the model of notices still holds: it never required a notice to be sent. It does not cover a spared seat, which has the batches and the certificate from its partners, a hop later.
 
 A quiet AMD EPYC of 32 cores ran `8aba530f` and `0ff5dee7` in turn, which is all but the last row. Every audit passed.
 
@@ -80,4 +80,24 @@ A server wakes for three timers, two syncs, each mate's two votes, its commands,
 | the four tests in `bets.rs` of who sends a notice | Their world has a release in every tick, since a quiet block has no notice. They expect the same heights |
 | the session's bench, and the simulator's clients | They set `previews_streams`, and so meet previews as before |
 
-No second reader has checked these yet.
+## The second reading
+
+**Each changed test is as strict as before.** The first names more than it did. The four in `bets.rs` leave out notices of no block, which draw no bet, and expect the same heights. The session's bench lost nothing, since a new test has the default.
+One more has changed since: a spared partner now gets only the certificate, where the test expected a notice too.
+
+**Two bugs** were found by reading. [A notice could lack its seal](bugs/L1930-a-notice-without-its-seal.md), and [a pause could make a chain late](bugs/L1931-a-pause-made-a-chain-late.md).
+
+**No liar defeats a bet by `Late`.** A leader bets only on all the notices, and each honest sender now seals what it has given notice of, as the model assumes. A liar's word spares only itself, and counts once among the f+1 that spare a chain, which then gets no notices to bet on.
+If the liar also withholds its vote, the quorum may need a spared mate. That costs a hop and no round, in made-up time with hops of up to 25 ms. The lie `tease` now sends `Late` too.
+
+**What the lab times.** Its observers ask for previews, as the gateway does for Python and the map. `baton watch`, recorders, bridges and Rust's default streams do not, so they have each block a hop later than the figures say. The documents now say that beside the figures.
+
+These are single audited runs at `303537ea`, on 16 cores of a very busy machine. Times are in ms, and a transfer is 50 more than its handoff.
+
+| | result |
+| --- | --- |
+| `field`, one server starved to 70% for 5 s | No leader changed, and the longest stall was 71. The world's p99 handoff went from 31 to about 73, since a bet needs every seat's notice |
+| then a split of 30% of the servers for 2 s | It healed in 733. The longest stall with a quorum was 135 |
+| then a pause of 3 s | It resumed in 97, with a p99 lag of 43. The p99 handoff stayed at 77 to 97 for the last 7 s, beside a build, which was not traced |
+| `field-stampede`, 18 s | The crowd's p50 and p99 were 133 and 409, and its bystanders' lag 220. Those miss their bounds. The calm seconds already had a p99 of 90 |
+| `field-f2`, 10 s | A median lag of 50, so it says nothing of bets. But its servers have 29 to 39 regions each, where `field`'s have about 21, and four of its six groups have two chains on one thread. So it does not differ in f alone |

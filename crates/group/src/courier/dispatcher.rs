@@ -37,8 +37,8 @@ pub(crate) struct Dispatcher {
     /// The last height at which each chain hears from us even if we have nothing urgent for it, by anchor.
     told_until: BTreeMap<RegionId, Height>,
     pub haste: Haste,
-    /// The last block's certificates that wait to share the next notice's packets, by anchor, and until when.
-    riders: Vec<(RegionId, CrewSlice)>,
+    /// The last block's certificates that wait to share the next notice's packets, and until when.
+    riders: Vec<(Recipients, RegionId, CrewSlice)>,
     riders_leave: Moment,
 }
 
@@ -47,8 +47,10 @@ pub(crate) struct Dispatcher {
 struct SentAhead {
     block: Hash,
     /// By anchor, the chains to which it is hurried, each with the short stretches that wait for a slice.
-    /// That holds for the whole block, since a notice promises a seal.
     hurried: BTreeMap<RegionId, Vec<Stretch>>,
+    /// The late seats, which get no slice before the certificate. This and `hurried` hold for the whole block,
+    /// since a notice promises a seal.
+    spared: Recipients,
     /// The chains that have yet to be told that it is quiet.
     quiet: Vec<RegionId>,
     short: Vec<(RegionId, RegionId)>,
@@ -87,16 +89,13 @@ fn send(turn: &mut Turn, to: Recipients, anchor: RegionId, slice: CrewSlice) {
     }
 }
 
-/// A seat that is late gets it only for the batches in it. Its partners' certificates prove those.
-fn send_early(
-    turn: &mut Turn,
-    haste: &Haste,
-    mut to: Recipients,
-    anchor: RegionId,
-    slice: CrewSlice,
-) {
-    to.retain(|it| !slice.stretches.is_empty() || !haste.spares(turn, *it));
-    send(turn, to, anchor, slice);
+/// The certificate with these stretches, in as few slices as will hold them, and at least one.
+fn slices_of(bare: &CrewSlice, mut stretches: Vec<Stretch>) -> Vec<CrewSlice> {
+    let mut slices = Vec::new();
+    while slices.is_empty() || !stretches.is_empty() {
+        slices.push(CrewSlice { stretches: take_slice(&mut stretches), ..bare.clone() });
+    }
+    slices
 }
 
 impl Dispatcher {
@@ -119,8 +118,8 @@ impl Dispatcher {
     }
 
     fn send_riders(&mut self, turn: &mut Turn) {
-        for (anchor, slice) in self.riders.drain(..) {
-            send(turn, turn.me.relayers_to(anchor), anchor, slice);
+        for (to, anchor, slice) in self.riders.drain(..) {
+            send(turn, to, anchor, slice);
         }
     }
 
@@ -175,7 +174,9 @@ impl Dispatcher {
     /// since a liar may have sent its own to us alone, and their next precommits would be late for the neighbours.
     pub fn on_commit(&mut self, turn: &mut Turn, patch: &Patch) {
         let commit = patch.replicas[0].state.head();
-        commit.iter().for_each(|it| self.haste.on_commit(turn, it.header.last_tick));
+        if let Some(timed) = commit.as_ref().filter(|it| it.header.has_ticks()) {
+            self.haste.on_commit(turn, timed.header.last_tick);
+        }
         // After a failed round they are shown it in any case.
         let commit = commit.filter(|it| it.certificate.round == Round(0));
         if is_distant(turn)
@@ -190,7 +191,8 @@ impl Dispatcher {
         if let Some(index) = self.ahead.iter().position(|it| it.block == block.header.hash()) {
             return index;
         }
-        let mut sent = SentAhead { block: block.header.hash(), ..SentAhead::default() };
+        let spared = self.haste.spared(turn);
+        let mut sent = SentAhead { block: block.header.hash(), spared, ..SentAhead::default() };
         let mut long_bytes = BTreeMap::<RegionId, usize>::new();
         let (height, parcels) = (block.header.height, Parcel::all_of(patch, block));
         // The next height may have been prevoted already.
@@ -226,11 +228,15 @@ impl Dispatcher {
 
     /// Sends the neighbours to which it is hurried our seal on this precommit, or without one a notice of it.
     fn tell(&mut self, turn: &mut Turn, index: usize, precommit: Vote, seal: Option<(Seat, Seal)>) {
-        let (sent, haste) = (&mut self.ahead[index], &self.haste);
+        let sent = &mut self.ahead[index];
+        let send_early = |turn: &mut Turn, mut to: Recipients, anchor, slice| {
+            to.retain(|it| !sent.spared.contains(it));
+            send(turn, to, anchor, slice);
+        };
         for anchor in sent.quiet.drain(..) {
             let precommit = Vote { value: None, ..precommit };
             let notice = CrewSlice { precommit, seals: vec![], stretches: vec![] };
-            send_early(turn, haste, turn.me.paired_at(anchor).collect(), anchor, notice);
+            send_early(turn, turn.me.paired_at(anchor).collect(), anchor, notice);
         }
         for (&anchor, waiting) in &mut sent.hurried {
             let stretches = take_slice(waiting);
@@ -238,8 +244,8 @@ impl Dispatcher {
             let (partners, others) = (turn.me.relayers_to(anchor), others_at(turn, anchor));
             let bare =
                 CrewSlice { precommit, seals: Vec::from_iter(seal.clone()), stretches: vec![] };
-            send_early(turn, haste, partners, anchor, CrewSlice { stretches, ..bare.clone() });
-            send_early(turn, haste, others, anchor, bare);
+            send_early(turn, partners, anchor, CrewSlice { stretches, ..bare.clone() });
+            send_early(turn, others, anchor, bare);
         }
     }
 
@@ -277,18 +283,17 @@ impl Dispatcher {
                 (parcel.stretch.border(), anchor_of(turn, &parcel.stretch));
             hurried.extend(hurries_now.then(|| self.urgent_for(turn, &parcel)).flatten());
             let is_unsealed = !is_sealed && hurried.contains(&anchor);
-            if parcel.is_short || is_unsealed || sent.short.contains(&border) {
+            if is_unsealed {
                 chains.entry(anchor).or_default();
             }
             let slices = match parcel {
-                _ if sent.short.contains(&border) => continue,
                 // It follows the bytes on their way, and so shows whether they were lost.
                 _ if sent.long.contains(&border) => vec![parcel.into_end(&commit)],
-                Parcel { is_short: false, .. } => parcel.into_slices(&commit),
-                Parcel { stretch, .. } => {
-                    chains.entry(anchor).or_default().push(stretch);
+                _ if parcel.is_short || sent.short.contains(&border) => {
+                    chains.entry(anchor).or_default().push(parcel.stretch);
                     continue;
                 }
+                _ => parcel.into_slices(&commit),
             };
             for slice in slices {
                 turn.outbox.send(turn.me.relayers_to(to), to, Message::StreamSlice(slice));
@@ -302,18 +307,20 @@ impl Dispatcher {
             && turn.timetable.prevote_time(any.header.last_tick.next()) < self.riders_leave;
         for (anchor, mut rest) in chains {
             let is_hurried = hurried.contains(&anchor);
-            // Nobody waits for it, unless a liar withholds its seal and an honest seat is slow.
-            let may_wait = is_notice_near
-                && (!is_hurried || rest.is_empty())
-                && !turn.me.relayers_to(anchor).iter().any(|it| self.haste.spares(turn, *it));
-            loop {
-                let slice = CrewSlice { stretches: take_slice(&mut rest), ..bare.clone() };
-                match may_wait {
-                    true => self.riders.push((anchor, slice)),
-                    false => send(turn, turn.me.relayers_to(anchor), anchor, slice),
+            let (spared, prompt): (Recipients, Recipients) =
+                turn.me.relayers_to(anchor).into_iter().partition(|it| sent.spared.contains(it));
+            if !spared.is_empty() {
+                for slice in slices_of(&bare, rest.clone()) {
+                    send(turn, spared.clone(), anchor, slice);
                 }
-                if rest.is_empty() {
-                    break;
+            }
+            rest.retain(|it| !sent.short.contains(&it.border()));
+            // Nobody waits for it, unless a liar withholds its seal and an honest seat is slow.
+            let may_wait = is_notice_near && (!is_hurried || rest.is_empty());
+            for slice in slices_of(&bare, rest) {
+                match may_wait {
+                    true => self.riders.push((prompt.clone(), anchor, slice)),
+                    false => send(turn, prompt.clone(), anchor, slice),
                 }
             }
             let is_unsealed = is_hurried && !is_sealed;

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use baton_protocol::{Moment, RegionId, ServerId, Tick};
 
 use crate::{
+    member::Recipients,
     message::Message,
     tuning::{
         LATE_BLOCK_COSTS, LATE_BLOCKS_BORNE, LATE_BLOCKS_REMEMBERED, LATE_TOLD_EVERY, SPARED_FOR,
@@ -64,7 +65,11 @@ impl Haste {
         self.spared_until.insert(server, turn.now + SPARED_FOR);
     }
 
-    pub fn spares(&self, turn: &Turn, server: ServerId) -> bool {
+    pub fn spared(&self, turn: &Turn) -> Recipients {
+        self.spared_until.keys().copied().filter(|it| self.spares(turn, *it)).collect()
+    }
+
+    fn spares(&self, turn: &Turn, server: ServerId) -> bool {
         self.spared_until.get(&server).is_some_and(|until| turn.now < *until)
     }
 

@@ -60,6 +60,38 @@ fn a_batch_is_proposed_on_its_notices_and_prevoted_on_its_certificate() {
     assert_eq!(story[B].took(Path::RoundFailed), 0);
 }
 
+/// `C` has said that it is late, so it is sent only a partner's certificate, a hop after the seals. The
+/// liar `D` does not vote, and no mate answers `C`.
+#[test]
+fn a_bet_is_won_though_its_quorum_needs_a_mate_that_is_spared_the_notices_and_seals() {
+    for hop_ms in [8, 17, 25] {
+        let (mut story, [second, ..]) = after_a_gap_of(&F1, 25);
+        story.hold(|it| it.from == D || (it.from == C && matches!(it.message, Message::Want(_))));
+        let tell_the_prompt = |story: &mut Story, seat: u8, slice: &CrewSlice| {
+            let from = story.server_of(EAST, seat.into());
+            for to in [A, B] {
+                story.send(from, to, Message::CrewSlice(slice.clone())).unwrap();
+            }
+            story.settle();
+        };
+        run_to(&mut story, 2, 20);
+        (0..4).for_each(|seat| tell_the_prompt(&mut story, seat, &second));
+        run_to(&mut story, 2, 45);
+        let seals = [0, 1, 2].map(|seat| (Seat(seat), F1.sign(Seat(seat), second.precommit).seal));
+        for seal in &seals {
+            let slice = CrewSlice { seals: vec![seal.clone()], stretches: vec![], ..second };
+            tell_the_prompt(&mut story, seal.0.0, &slice);
+        }
+        story.run_ms(hop_ms);
+        assert_eq!((story[A].took(Path::BetPlaced), prevoters(&story, 3)), (1, 2));
+        let certified = Message::CrewSlice(CrewSlice { seals: seals.into(), ..second });
+        story.send(story.server_of(EAST, 1), C, certified).unwrap();
+        story.run_ticks(2);
+        assert_eq!(story[C].inputs()[2].batches.last().unwrap().1.tick.0, 2);
+        assert_eq!((story[C].took(Path::RoundFailed), story[C].leader()), (0, A), "{hop_ms} ms");
+    }
+}
+
 #[test]
 fn notices_that_fall_short_in_any_one_way_draw_no_bet() {
     type Telling = fn(&mut Story, &CrewSlice);

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use baton_protocol::testing::Fixture;
 
 use crate::harness::{
-    A, B, C, CrewSlice, D, DEPARTURE, EAST, F1, HOME, Letter, Message, PROCESSION, Story, VoteKind,
-    east, with_departures,
+    A, B, C, CrewSlice, D, DEPARTURE, EAST, F1, HOME, Height, Letter, Message, PROCESSION, Story,
+    VoteKind, east, with_departures,
 };
 
 const NOTICE: usize = 0;
@@ -161,10 +161,43 @@ fn sent_after(late: &[usize]) -> [Vec<usize>; 4] {
 #[test]
 fn a_seat_that_says_it_is_late_is_spared_for_a_while_and_its_whole_chain_only_if_two_do() {
     let (all, early) = (vec![NOTICE, SEAL, CERTIFICATE], vec![NOTICE, SEAL]);
-    assert_eq!(
-        sent_after(&[1]),
-        [all.clone(), vec![NOTICE, CERTIFICATE], early.clone(), early.clone()]
-    );
+    assert_eq!(sent_after(&[1]), [all.clone(), vec![CERTIFICATE], early.clone(), early.clone()]);
     assert_eq!(sent_after(&[3]), [all.clone(), all, early, vec![]]);
     assert_eq!(sent_after(&[1, 3]), [vec![CERTIFICATE], vec![CERTIFICATE], vec![], vec![]]);
+}
+
+/// A leader that has all the notices may bet, though it has said that it is late.
+#[test]
+fn whenever_a_seat_says_that_it_is_late_each_notice_to_it_is_sealed_and_each_batch_comes_once() {
+    for (seat, ms) in
+        [1, 3].into_iter().flat_map(|seat| (0..50).step_by(3).map(move |ms| (seat, ms)))
+    {
+        let mut story = distant(&PROCESSION);
+        story.run_until(|story| story[A].height() == DEPARTURE.0);
+        story.run_ms(ms);
+        story.say(story.server_of(EAST, seat), Message::Late).unwrap();
+        story.run_ticks(4);
+        assert!(!sent(&story, seat, DEPARTURE.0 + 3).contains(&NOTICE));
+        for height in DEPARTURE.0..=DEPARTURE.0 + 3 {
+            let sent = sent(&story, seat, height);
+            assert_eq!(sent.contains(&NOTICE), sent.contains(&SEAL), "seat {seat} at {ms} ms");
+            let of_height = slices(&story, seat).filter(|it| it.precommit.height.0 == height);
+            let stretches = of_height.map(|it| it.stretches.len()).sum::<usize>();
+            assert_eq!(stretches, usize::from(seat == 1), "seat {seat} at {ms} ms");
+        }
+    }
+}
+
+#[test]
+fn blocks_without_ticks_do_not_make_a_paused_chain_late() {
+    let mut story = distant(&PROCESSION);
+    [A, B, C, D].into_iter().for_each(|server| story.pause_at(server, DEPARTURE));
+    story.run_ticks(20);
+    for height in DEPARTURE.0 + 1..=DEPARTURE.0 + 6 {
+        for seat in [B, C] {
+            story.say(seat, Message::Idle(Height(height))).unwrap();
+        }
+        story.run_until(|story| story[A].height() == height);
+    }
+    assert!(story[A].replica.hurries());
 }

@@ -17,7 +17,7 @@ enum Trick {
     NoticesAlone,
     /// The same with no batches in them.
     BareNotices,
-    /// Each seat next door is told something else, or nothing.
+    /// Each seat next door is told something else, or nothing, and every other one that we are late.
     Uneven,
     /// Notices, bytes and seals of a block with a made-up batch, and then the true ones.
     FalseFirst,
@@ -79,7 +79,12 @@ impl Strategy for Tease {
                 }
                 is_notice
             }
-            Trick::Uneven => scene.roll(2) == 0,
+            Trick::Uneven => {
+                if to.index().is_multiple_of(2) {
+                    scene.tell(to, envelope.region, Message::Late);
+                }
+                scene.roll(2) == 0
+            }
             trick @ (Trick::FalseFirst | Trick::FalseAlone) => {
                 send_false(scene, to, &envelope);
                 matches!(trick, Trick::FalseFirst)
