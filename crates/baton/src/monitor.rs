@@ -16,6 +16,7 @@ use std::{
 };
 
 use anyhow::Result;
+use baton_console::CrowdBuffers;
 use baton_gateway::Detail;
 use baton_protocol::*;
 use baton_server::{Disk, Job, Machine, Node, ServerError};
@@ -63,7 +64,11 @@ impl Monitor {
     }
 
     pub fn watch(self, mut node: Node, endpoint: &mut Endpoint) -> impl Machine + use<> {
-        node.count_crossings_with(self.meters.for_crossings());
+        let (mut count, mut buffers) = (self.meters.for_crossings(), CrowdBuffers::default());
+        node.count_crossings_with(move |crossings| {
+            buffers.on_crossings(crossings.count);
+            count(crossings);
+        });
         endpoint.count_bytes_with(self.meters.for_links(self.world.clone()));
         Watched { node, monitor: self, next_reading: Moment(0) }
     }

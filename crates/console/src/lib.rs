@@ -1,6 +1,7 @@
 //! How a program of ours meets its terminal and its parent: logs, printed results, exit codes and
 //! signals. `baton` and `baton-lab` both use it, so that they behave alike.
 
+mod allocator;
 mod logs;
 pub mod output;
 pub mod stop;
@@ -8,6 +9,7 @@ mod stream;
 
 use std::{fmt, io::Write, process::ExitCode};
 
+pub use allocator::CrowdBuffers;
 pub use logs::Logs;
 use stream::Stream;
 pub use stream::never_wait_for_readers;
@@ -32,9 +34,7 @@ pub fn run(
     command: impl FnOnce() -> anyhow::Result<ExitCode>,
 ) -> ExitCode {
     logs.start(level);
-    // Give freed memory back after one second, and not four, or each checkpoint would leave its
-    // buffers behind. Any sooner, and a crowd's buffers would be new pages in every tick.
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
+    allocator::start();
     // Raise the limit on open files. The usual 1,024 is too few for a server's clients, or for a
     // client's servers.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
