@@ -307,6 +307,7 @@ impl Step<'_, '_> {
             }
             Event::Lent { agency, budget, bytes } => self.lend(agency, budget, bytes),
             Event::Throttled { agency, budget } => self.throttle(agency, budget),
+            Event::Unacknowledged { by, refusals } => self.list_refusals(by, refusals),
             _ => self.case(Promise::Caused, false, "nothing caused it"),
         }
     }
