@@ -594,6 +594,7 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 75078135 | witness | 110003 | `--seconds 25 --only none --only nothing --only quitters` | held, 6 rounds, 87 calls given up |
 | 32770cc, with the fixes of `previews.md` | witness | 120611, 120612 | `--seconds 90`, with previews forced on at any distance | held, 5 and 6 rounds |
 | 32770cc6 | witness | 130000 | `--seconds 70 --only leave_to_a_standby` | held, 3 rounds, each with a takeover |
+| a draft of 4534dae5 | witness | 51851 | `--seconds 100`, with gRPC, and 243 finds by name | held, 5 rounds |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
@@ -815,6 +816,9 @@ The kernel's log shows that, and the clients of another world logged a step of 2
 | c99285a | 53, 54 | The player was killed 59 times in 1,100 rows, 300 of them retirements of moving aircraft, through freezes, kills, pauses and outages. | Held. Each applied once, and each retirement at the tick reported. |
 | c99285a | 53, 54 | The player was down for 4,500 or 13,500 ticks with a retirement under way that had or had not applied, with and without a recording. | Held in all eight cases. |
 | 1e0329c | 56 to 59 | A world and three generations of branches, each amended and played through kills, with riders, closures and one event list. | Held. Each branch and each Parquet export had the entities of its tick, and every row applied once. |
+| a draft of 4534dae5 | 390 to 393 | `tests/wide_faults.py` on 529 regions: kills, a freeze, a liar, a restart of all and a pause, with riders, loans, namesakes, a crowded class and retirements on arrival. | Watches and names held. The pause's density showed [G1853](bugs/G1853-a-density-moved-entities-over-a-line.md). Two other runs ended early, since the test gave its liar no address. |
+| 1bf2ada5, before its last rebase | 390 to 393 | The same, with 55 refusals. | Held: 236 tables, 2,580 snapshots and finds, and 3 grids. |
+| the same | 390 | A killed world of format 10 was started, resumed, played at 5x, and killed again, while two callers found names. | Held: 519 finds, and the audit of 4,777 ticks. Two earlier tries never read the world. One had not vouched for the copied disks, and the other unpacked them again in the same place. |
 
 ## What no outside check tests
 
