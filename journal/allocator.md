@@ -33,7 +33,7 @@ Memory now has a bound of 2.5 GB, and the evacuation took 2.7. These are runs of
 | **the same** | 4.6, 4.6 | 2.33, 2.32 |
 | jemalloc, fat LTO | 4.6, 4.5 | 2.63, 2.63 |
 
-Huge pages were then turned off, [until later](page-faults.md), since what they save is lost in the noise here. Fat LTO is on, though its gain too is near the noise: an earlier pair of runs gave 4 and 11%.
+Huge pages were then turned off, and [tried again later](page-faults.md), since what they save is lost in the noise here. Fat LTO is on, though its gain too is near the noise: an earlier pair of runs gave 4 and 11%.
 Over all that day's runs of `field.toml`, thin builds took 4.7 to 5.5 cores and fat ones 4.4 to 4.9. The price is `make build`, which went from 85 s to 377.
 
 **A wrong guess.** 7% of the profile is in mimalloc's fast path, which reads a cold free list. jemalloc keeps its free blocks in an array,

@@ -47,6 +47,27 @@ None broke a promise. The first had 7 commands that the audit could not check, s
 
 **What it costs.** A machine that is both late and on a full link is paced loosely, so its votes wait in the link's queue too. A route that jitters between prompt machines still throttles them, as [a longer one does](bugs/K67-a-longer-route-holds-bulk-up.md).
 
+## On links that are really full
+
+These are shortened, audited runs on imitated links, on a machine with several times as much work as cores. So its servers were late too. A temporary switch turned the excuse off, in turn. Times are in ms, and a transfer is up to 50 more than its handoff.
+The first figure with the excuse is from a build with huge pages. The last column is from [real](heavy-frames.md) [machines](figures-of-older-code.md), at the scenarios' full length.
+
+| | with the excuse | without | earlier |
+| --- | --- | --- | --- |
+| `overrun`, 20 s: the crowd's longest wait, s | 10.2, 11.7, 10.7 | 15.0, 12.7 | 11.6 to 14.6 |
+| its bystanders' median lag | 189, 248, 210 | 110, 99 | |
+| their p99 | 592, 561, 634 | 883, 1,016 | 185 to 241 |
+| changes of leader | 58, 60, 96 | 34, 44 | 0 to 20 |
+| packets dropped | 1,502, 10,120, 6,800 | 0, 0 | |
+| `brownout`, 32 s: the stall beside one agency's link | 179, 181 | 217 | 169 |
+| healing after everyone's, s | 3.3, 3.5 | 4.7 | 7.0 to 9.8 |
+| changes of leader in that | 56, 60 | 74 | 17 |
+| `field-siege`, 34 s: p99 handoff | 317, 199 | 167 | 157 to 196 |
+| its longest stall | 284, 211 | 234 | 259 to 304 |
+
+So the excuse costs nothing in `brownout`, perhaps a little in `field-siege`, and [overfills the links of `overrun`](bugs/L1933-late-machines-overfill-a-full-link.md). The siege's 317 came of one second with a p99 of 1,304, under `hoard`, which was not traced.
+`baton status` still says `FULL LINK` in `overrun`, but its queue leaves out what is excused, and was often 0 ms. The two tests in `floods/pacing.rs` passed 24 times of 24, at a load of over 200.
+
 ## Downloads
 
 A download may go 1.1 times as fast as it lately has. A server that woke less often than every 20 ms lost part of its allowance, seemed idle, and so stayed at 1 MB/s for good. What is lost that way now counts as used.

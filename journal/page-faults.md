@@ -3,7 +3,7 @@
 **The problem.** At full size a server spends 6 ms of user CPU on a calm tick, and the machines are saturated. A crossing costs a crowd's destination about 3 µs, against a roofline of 0.3.
 The aim was 35% less for all but the network's part.
 
-**Where it stands. That aim is missed.** A calm server takes about 5% less, and one that carries a crowd about 12% less. Most of both comes from the allocator's settings, which cost 17 MB a server.
+**Where it stands. That aim is missed.** A calm server took about 5% less, and one that carries a crowd about 12% less. Most of both came from the allocator's settings, and [most of that was given up again](#the-bound-on-memory) for the bound on memory.
 
 ## How it was measured
 
@@ -38,11 +38,28 @@ Freed blocks of 256 KiB or more [went back to the system at once](remaining-cost
 | freed memory is kept for a second | 5,912, 10, 67 | 21,600 | 14,600 | 133 |
 | **that, with huge pages** | **5,639, 1, 79** | **19,800** | **14,300** | **17** |
 
-**What it costs.** At that rate forty servers take about 3.1 GB, so `evacuation.toml`, which was not run, will miss its bound of 2.5. The bound was left as it is. Cores are what the main job is short of, and 17 MB is little on a real server.
-`MIMALLOC_ALLOW_THP=0` gives back 12 MB, and `MIMALLOC_ARENA_PURGE_IMMEDIATE_SIZE=256KiB` the other 5. This reverses [the earlier choice](allocator.md).
-
 **Two trials that measured nothing.** Huge pages first seemed to change neither time nor memory. The lab's own allocator had switched them off for its process, and the servers inherited that.
 Then a longer delay seemed to add faults. The variable was given as 32768, which means KiB in a build and bytes in the environment.
+
+## The bound on memory
+
+We estimated that forty servers would take 3.1 GB with both settings, against the evacuation's bound of 2.5. These are whole audited runs of `evacuation.toml`, one each, on 12 cores of a busy machine, with no link-time optimisation.
+
+| | MB | cores |
+| --- | --- | --- |
+| freed memory is kept for a second, with huge pages | 3,993 | 4.48 |
+| the same with no huge pages | 3,292 | 4.83 |
+| neither | 3,092 | 4.80 |
+| **no huge pages, and long buffers are kept only in a crowd** | **2,975** | **4.63** |
+
+The last two behave alike in this calm world, so they show the noise. A gateway also took 810 MB in a test that allows 700, though not in every run. It passed four times of four afterwards.
+
+So huge pages are off again, and `MIMALLOC_ALLOW_THP=1` turns them on. They were in "Let the allocator use huge pages". Keeping freed memory gained a calm server nothing, so a server now does that only for two seconds after a block with 512 crossings (`console/src/allocator.rs`).
+That should keep the second row of the table above, which is 11% for a crowd's source and 3% for its destination. It was not measured again.
+
+**The bound is [still missed](bugs/L1932-the-evacuation-takes-too-much-memory.md),** as it was without either setting.
+
+Four servers with 200,000 entities played for 10 s, in good health, under `ulimit -v 500000` and under `ulimit -d 300000`. No limit of a control group was tried.
 
 ## The code
 

@@ -56,6 +56,8 @@ open at format 10.
 - [L1701](L1701-a-forger-stalls-a-region-for-a-second.md): A forging leader stalled a region for a second
 - [L1702](L1702-a-bet-can-cost-more-than-is-promised.md): A bet may cost more than promise 227 allows
 - [L1703](L1703-a-seed-hands-a-calm-region-over.md): A seed hands a calm region over
+- [L1932](L1932-the-evacuation-takes-too-much-memory.md): The evacuation's servers take more memory than their bound
+- [L1933](L1933-late-machines-overfill-a-full-link.md): Late machines overfill a link that is really full
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
 - [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack
 - [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked
