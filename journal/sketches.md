@@ -9,7 +9,7 @@ Four ticks took 200 to 330 ms, so the destination fell behind for as long as the
 ## What was built
 
 - **A sketch.** A builder whose block should weigh 192 KiB or more first sends the names of its inputs. Its mates execute them beside it, even on top of a block that they have only checked.
-- **Slices.** Everyone executes a sketch a tick or a few at a time. The server plays a slice last in its step, after all else has been sent, and not in the first 5 ms of a sync.
+- **Slices.** Everyone executes a sketch a tick or a few at a time. The server plays a slice last in its step, after all else has been sent, and not in the first 5 ms of the next sync.
 - **Batches no longer lower a block's ticks.** A destination that is behind takes the ticks that are due, and as much of the crowd as a block may hold. The rest waits in its inbox, and then at the border.
 
 A sketch is only a head start inside `Region`: `stage` goes on from it if it is given the same inputs, and undoes it otherwise. So no rule of voting changed, and nothing is stored.
@@ -17,8 +17,8 @@ A sketch is only a head start inside `Region`: `stage` goes on from it if it is 
 | what a sketch could have upset | why it does not |
 | --- | --- |
 | A builder prevotes its own block without checking it. | A sketch holds no bet and no step of an amendment. It is dropped if its round ends, or if the clock no longer allows its last tick. |
-| A liar sends sketches to waste work. | Only the builder's first counts at each height, and only with inputs that are proven here. It can at most double the work. |
-| A liar sends a sketch to gain time. | The wait grows only by the time that our own execution took. Lateness is charged as before. |
+| A liar sends sketches to waste work. | Only the builder's first counts at each height, only with inputs that are proven here, and only once its ticks could be proposed. After a block that differs, its sketches are ignored for 10 s. |
+| A liar sends a sketch to gain time. | The wait grows only by the time that our own execution took, and not once the block is seen to differ. |
 | Heartbeats no longer queue behind an execution, so timeouts would shrink. | The server counts a whole sketch as one hiccup. |
 | The leader now echoes probes while it executes, and would seem to censor what came meanwhile. | Omissions are judged from when the sketch came, if the block has its inputs. |
 
@@ -69,7 +69,7 @@ These are of one later program, with the new credit and the full ticks, and with
 | the destination on 0.3 cores | 1,120/1,772, 1,215 |
 | the same with half of `BORDER_BYTES_FULL`, which was not kept | 1,287/1,939, 819 |
 
-With every block sketched and slices of one tick, 216 simulator seeds of nine kinds passed, from 18800000 in each. With the product's threshold few seeds have a sketch, if any.
+With every block sketched and slices of one tick, 216 simulator seeds of nine kinds passed, from 18800000 in each. With the product's threshold few seeds have a sketch, if any, so the seeds from 5×10^13 lower it.
 A first sweep failed as "spins with nothing to do", since a slice asked for its next step at the same moment. It now asks for one a microsecond later, as a turn does.
 
 ## What stands in the way

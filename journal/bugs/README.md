@@ -906,6 +906,8 @@ open at format 10.
 - [S1001](S1001-one-replica-alone-has-outlived-history.md): A reader waits for history that one live replica alone has, from before two changes of seats
 - [S1002](S1002-overlooking-is-slow-after-a-storm.md): After a storm, a council that needs a locked seat takes up to half a minute to decide
 - [S1020](S1020-an-honest-replica-was-taken-for-a-lure.md): An honest replica that answered first was passed over as a liar
+- [S1890](S1890-a-liars-sketch-was-free.md): A liar's sketches cost its mates far more than they cost it
+- [S1891](S1891-syncs-could-starve-a-sketch.md): Syncs that followed each other could starve a sketch
 - [T1](T1-map-names-the-wrong-liar.md): The map names an innocent agency as the liar
 - [T2](T2-recorder-in-overload.md): In a long overload, clients stopped reading and every recording ended
 - [T3](T3-earlier-load.md): One agency could put back another's earlier load

@@ -31,7 +31,7 @@ pub use defaults::DEFAULT_SEEDS;
 pub use director::FIRST_CLOCK_SEED;
 pub use faults::{
     FIRST_BETTING_SEED, FIRST_CROWDED_SEED, FIRST_DIVIDED_SEED, FIRST_LONG_SEED,
-    FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED, Plot,
+    FIRST_SKETCHING_SEED, FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED, Plot,
 };
 pub use judge::Failure;
 pub use links::LinkSizes;

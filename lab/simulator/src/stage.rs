@@ -47,6 +47,8 @@ pub struct Stage {
     pub has_reports: bool,
     /// Otherwise servers have a second store, and keep no more history than they must.
     pub has_defaults: bool,
+    /// The least weight of a block that is sketched, if that is not the product's.
+    pub sketch_bytes: Option<usize>,
     pub segment_bytes: u64,
     /// The least time that a frame takes.
     pub latency: Duration,
@@ -214,6 +216,7 @@ impl Stage {
             is_directed,
             has_reports,
             has_defaults: false,
+            sketch_bytes: None,
             segment_bytes: dice.among([32, 64, 128, 256]) << 10,
             latency: dice.micros(if has_bets { 10_000..=14_000 } else { 200..=20_000 }),
         }

@@ -40,6 +40,7 @@ pub(crate) enum Seen {
     TornWrites,
     StopsOnDiskError,
     CrashesWhileStarting,
+    StopsInSketches,
     RollbacksShown,
     Convictions,
     FirstLocksContested,

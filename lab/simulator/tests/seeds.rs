@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, thread};
 use baton_simulator::{
     CONSORTIUM_SEEDS, CREW_SEEDS, DEFAULT_SEEDS, FIRST_AMENDED_SEED, FIRST_BETTING_SEED,
     FIRST_CLOCK_SEED, FIRST_CROWDED_SEED, FIRST_DIVIDED_SEED, FIRST_LONG_SEED,
-    FIRST_REPORTING_SEED, FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED, FIRST_STANDBY_SEED,
-    FIRST_SUCCESSOR_SEED, FIRST_TOWN_SEED,
+    FIRST_REPORTING_SEED, FIRST_SKETCHING_SEED, FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED,
+    FIRST_STANDBY_SEED, FIRST_SUCCESSOR_SEED, FIRST_TOWN_SEED,
     LinkSizes::{self, AsDeclared, AsDemanded, AsDrawn},
     MERGING_SEEDS, Plot, SOLO_SEEDS, Summary, plot_of, retake, simulate, sweep,
 };
@@ -400,6 +400,19 @@ fn bets_are_lost_beside_liars_pauses_amendments_and_lost_disks() {
     let counts = BTreeMap::from_iter(pass(seeds).tally.counts());
     assert!(counts["path.BetLost"] > 10, "bets were hardly ever lost");
     for name in ["lie.Tease", "seen.Ambushes", "seen.Pauses", "seen.Amendments"] {
+        assert!(counts[name] > 0, "{name} never happened");
+    }
+}
+
+#[test]
+fn half_executed_blocks_meet_false_sketches_crashes_fetches_pauses_and_amendments() {
+    let kinds = [(0, 24), (FIRST_CLOCK_SEED, 12), (FIRST_AMENDED_SEED, 8), (CREW_SEEDS, 16)];
+    let seeds = kinds.into_iter().flat_map(|(it, count)| (FIRST_SKETCHING_SEED + it..).take(count));
+    let counts = BTreeMap::from_iter(pass(seeds).tally.counts());
+    assert!(counts["path.Sketched"] > 10_000, "blocks were hardly ever sketched");
+    let paths = ["path.SketchBelied", "path.BlocksFetched", "path.RoundFailed", "lie.Feint"];
+    for name in paths.into_iter().chain(["seen.StopsInSketches", "seen.Pauses", "seen.Amendments"])
+    {
         assert!(counts[name] > 0, "{name} never happened");
     }
 }

@@ -4,7 +4,8 @@
 //! them a slice at a time, when it has no vote to send. So the group executes the block once and not twice
 //! in a row, and votes and batches wait for one slice at most.
 //!
-//! Nobody votes on a sketch. If the proposal differs from it, that is executed like any other.
+//! Nobody votes on a sketch. If the proposal differs from it, that is executed like any other, and the builder's
+//! sketches are ignored for a while. An honest one's may differ too, after a pause, so it is not blamed.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -16,6 +17,7 @@ use crate::{
     effect::Path,
     message::Message,
     patch::{CrewAssembly, Patch},
+    tuning::FAILURE_COUNTS_FOR,
     turn::Turn,
 };
 
@@ -95,18 +97,30 @@ impl Consensus {
     }
 
     /// Begins the sketch of this height's leader, or of the next once we have checked this height's block.
-    /// A builder gets one at each height, so a liar can at most double our work.
+    /// A builder gets one at each height, and no sooner than it could propose those ticks.
     pub(super) fn follow_sketch(&mut self, turn: &mut Turn, patch: &mut Patch, voting: &Voting) {
         let proposal =
             self.vote_set.proposal(Round(0)).filter(|_| voting.checked == Some(Round(0)));
         let parent = proposal.and_then(|it| Some(&*self.vote_set.block(it.vote.value?)?.0));
         let height = self.height().plus(parent.is_some().into());
+        let builder = parent.map_or(self.leader(), |it| it.header.leader);
         let offered = match parent {
-            Some(parent) => self.early.sketch(turn.me, parent.header.leader, height),
+            Some(_) => self.early.sketch(turn.me, builder, height),
             None => self.offered.as_ref().map(|(outline, came)| (outline, *came)),
         };
         let Some((outline, came)) = offered else { return };
-        if self.round() > Round(0) || self.sketched_up_to() >= height {
+        let belied = self.belied_at.get(&turn.me.server_at(builder));
+        if self.round() > Round(0)
+            || self.sketched_up_to() >= height
+            || belied.is_some_and(|at| turn.now - *at < FAILURE_COUNTS_FOR)
+        {
+            return;
+        }
+        // Nothing has checked the ticks that its headers claim.
+        let ticks = outline.parts().iter().map(|part| part.outline.ticks.len() as u32).max();
+        let base = parent.map_or(patch.next_tick().minus(1), |it| it.header.last_tick);
+        let last = base.plus(ticks.unwrap_or(0).max(1));
+        if !turn.timer.wait_until(turn.timetable.proposal_time(last, patch.weight())) {
             return;
         }
         // Each try goes on from the last, or a liar could have every turn look up thousands of inputs.
@@ -131,6 +145,26 @@ impl Consensus {
         let is_played = !is_begun;
         self.sketch =
             Some(Sketch { came, is_played, ..Sketch::new(turn, patch, block.header, &parts) });
+    }
+
+    /// Drops a sketch that the leader's block has belied, so that it excuses no lateness.
+    pub(super) fn compare_sketch(&mut self, turn: &mut Turn) {
+        let value = self.vote_set.proposal(Round(0)).and_then(|it| it.vote.value);
+        let Some((block, _)) = value.and_then(|value| self.vote_set.block(value)) else { return };
+        let differs = |it: &mut Sketch| it.header.parent == block.header.parent && !it.is_of(block);
+        if self.leader() != turn.me.seat && self.sketch.take_if(differs).is_some() {
+            turn.outbox.took(Path::SketchBelied);
+            self.belied_at.insert(turn.me.server_at(self.leader()), turn.now);
+        }
+    }
+
+    /// Takes up the sketch that came before this height began. If the last height's first block was decided
+    /// only in a later round, the builder has dropped what it had sketched on that, and sends another.
+    pub(super) fn take_up_sketch(&mut self, turn: &Turn) {
+        let first = self.last_vote_set.proposal(Round(0)).and_then(|it| it.vote.value);
+        let is_stale = self.last_vote_set.round > Round(0) && first == Some(self.last_value);
+        let early = self.early.sketch(turn.me, self.leader(), self.height()).filter(|_| !is_stale);
+        self.offered = early.map(|(outline, came)| (outline.clone(), came));
     }
 
     fn sketched_up_to(&self) -> Height {

@@ -82,6 +82,10 @@ impl Crew {
         self.state.patch.replicas.iter_mut().for_each(|it| it.me.builder = builder.clone());
     }
 
+    pub fn sketch_from(&mut self, bytes: usize) {
+        self.state.patch.replicas.iter_mut().for_each(|it| it.me.sketch_bytes = bytes);
+    }
+
     /// Goes by this schedule from now on. Call [`Crew::advance`] afterwards.
     pub fn follow(&mut self, schedule: Arc<Schedule>, now: Moment) {
         let is_retimed = self.replicas().any(|replica| replica.is_retimed_by(&schedule));

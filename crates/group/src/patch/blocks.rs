@@ -17,7 +17,6 @@ use crate::{
     mempool::{Fairness, Uncommitted},
     probes::Probes,
     replica::Running,
-    tuning::SKETCH_BYTES_LEAST,
     turn::{Turn, Weight},
 };
 
@@ -52,7 +51,7 @@ impl Patch {
         let may_bet = round == Round(0)
             && self.may_bet(turn.me)
             && !turn.timeouts.has_queues()
-            && self.weight.bytes < SKETCH_BYTES_LEAST;
+            && self.weight.bytes < self.sketch_bytes();
         let (mut bases, mut parts) = (parents.iter(), Vec::with_capacity(self.replicas.len()));
         self.each(turn, |Running { chain, mempool, .. }, turn| {
             let parent = bases.next();

@@ -9,11 +9,15 @@ use super::Patch;
 use crate::{
     message::{BlockOutline, CrewOutline},
     replica::Running,
-    tuning::{SKETCH_BYTES_LEAST, SLICE_WORK_BYTES},
+    tuning::SLICES_OF_A_SKETCH,
     turn::Weight,
 };
 
 impl Patch {
+    pub(super) fn sketch_bytes(&self) -> usize {
+        self.replicas[0].me.sketch_bytes
+    }
+
     /// What a block of these parts will weigh, judging by the last.
     pub fn expected_weight(&self, parts: &[Inputs]) -> Weight {
         self.weight.of_next(parts)
@@ -22,7 +26,7 @@ impl Patch {
     /// Whether these parts take so long that our mates should execute them beside us. A bet may be lost
     /// meanwhile, and a step of an amendment is judged only with its block.
     pub fn is_worth_a_sketch(&self, parts: &[Inputs]) -> bool {
-        self.expected_weight(parts).bytes >= SKETCH_BYTES_LEAST
+        self.expected_weight(parts).bytes >= self.sketch_bytes()
             && self.running().zip(parts).all(|(it, inputs)| {
                 inputs.amending.is_none() && it.mempool.bets_in(inputs).next().is_none()
             })
@@ -46,11 +50,11 @@ impl Patch {
 
     /// Executes some more of the sketch, and returns whether any may be left.
     pub fn play_slice(&mut self) -> bool {
-        let mut bytes = 0;
+        let (mut bytes, enough) = (0, self.sketch_bytes() / SLICES_OF_A_SKETCH);
         for running in self.running_mut() {
             while let Some(played) = running.chain.play_sketch() {
                 bytes += played;
-                if bytes >= SLICE_WORK_BYTES {
+                if bytes >= enough {
                     return true;
                 }
             }

@@ -94,6 +94,7 @@ fn a_sketch_wins_a_silent_leader_no_time_beyond_its_execution() {
 fn a_sketch_on_a_block_that_loses_leaves_no_trace() {
     let mut story = with_a_crowd(Story::solo(D));
     let mut lost = story.branch(HOME).grown(A, 1);
+    story.run_ms(40);
     story.propose(A, proposal(0, lost.block(1)), lost.block(1));
     story.say(A, sketch_of(&lost.draft(A, heavy_inputs()))).unwrap();
     assert_eq!(story[D].took(Path::Sketched), 1);
@@ -102,4 +103,66 @@ fn a_sketch_on_a_block_that_loses_leaves_no_trace() {
     story.propose(B, proposal(1, &winner), &winner);
     story.cast(&[A, B, C], precommit(1, &winner));
     assert!(story[D].stands_on(&winner));
+}
+
+#[test]
+fn a_sketch_is_not_executed_before_an_honest_leader_could_have_sent_it() {
+    let mut story = Story::solo(D);
+    let endless = story.branch(HOME).draft(A, idle_for(BLOCK_TICKS_MAX as usize));
+    let modest = with_header(&endless, |header| header.last_tick = header.first_tick);
+    story.say(A, sketch_of(&modest)).unwrap();
+    story.run_until(|story| !story[D].signed.is_empty());
+    assert_eq!(story[D].took(Path::Sketched), 0);
+}
+
+#[test]
+fn no_sketch_plays_the_ticks_after_a_pause() {
+    let mut story = Story::solo(D);
+    story.pause_at(D, Tick(1));
+    story.say(A, sketch_of(&story.branch(HOME).draft(A, idle_for(2)))).unwrap();
+    story.run_ticks(3);
+    assert_eq!(story[D].took(Path::Sketched), 0);
+}
+
+#[test]
+fn a_leader_whose_block_belies_its_sketch_wastes_no_second_execution_for_ten_seconds() {
+    let mut story = Story::group();
+    story.run_ticks(5);
+    let mut sketched_after = Vec::new();
+    for ticks in [0, 1, 1, 100, 110] {
+        story.run_ticks(ticks);
+        let tip = story[D].replica.tip().unwrap();
+        let inputs = Inputs { rejoins: vec![Rejoin { seat: seat(B), nonce: tip.hash }], ..idle() };
+        let feint = with_header(&story.branch(HOME).draft(A, inputs), |header| {
+            (header.parent, header.height) = (tip.hash, tip.height.next());
+        });
+        // Only the sketch comes before it is time for the block.
+        story.drop_held();
+        story.hold(|letter| letter.vote().is_some() || wire::block_in(&letter.message).is_some());
+        story.say(A, sketch_of(&feint)).unwrap();
+        story.run_ticks(1);
+        story.release();
+        story.run_ticks(1);
+        sketched_after.push(story[D].took(Path::Sketched));
+    }
+    assert_eq!(sketched_after, [1, 1, 1, 1, 2]);
+}
+
+#[test]
+fn a_second_sketch_after_a_failed_round_is_not_held_against_its_builder() {
+    let mut story = with_a_crowd(Story::solo(D));
+    let mut branch = story.branch(HOME).grown(A, 1);
+    let first = branch.block(1).clone();
+    story.run_ms(40);
+    story.propose(A, proposal(0, &first), &first);
+    story.say(A, sketch_of(&branch.draft(A, heavy_inputs()))).unwrap();
+    story.cast(&[A, B, C], nil(precommit(0, &first)));
+    story.cast(&[A, B, C], prevote(1, &first));
+    story.cast(&[A, B, C], precommit(1, &first));
+    assert!(story[D].stands_on(&first));
+    let second = branch.push(A, idle());
+    story.run_ms(10);
+    story.decide(&[A, B], &second);
+    assert!(story[D].stands_on(&second));
+    assert_eq!([Path::Sketched, Path::SketchBelied].map(|it| story[D].took(it)), [1, 0]);
 }

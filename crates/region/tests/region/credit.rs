@@ -287,3 +287,18 @@ fn the_queue_on_a_large_link_settles_near_the_depth() {
     let open = crossing.status().open;
     assert!(open <= 40 * u64::from(TARGET_TICKS + 1), "known issue L1631: {open} open");
 }
+
+#[test]
+fn a_late_source_keeps_a_small_link_full_and_in_the_end_is_never_overdue() {
+    for (link, block_ticks) in [(15, 2), (15, 8), (25, 4)] {
+        let mut crossing = Crossing::new(&stampede(450 * link as u32, 1));
+        crossing.source_block_ticks = block_ticks;
+        crossing.run(250, link, 0);
+        let before = crossing.arrived();
+        for _ in 0..150 {
+            crossing.run(1, link, 0);
+            assert!(!crossing.status().overdue, "{link} a tick, in blocks of {block_ticks}");
+        }
+        assert!(crossing.arrived() - before >= 140 * link, "{link}, {block_ticks}");
+    }
+}

@@ -26,6 +26,8 @@ pub struct Crossing {
     /// How many bytes of the batch at the head of the link have been carried.
     carried: u64,
     pub one_way_ticks: u32,
+    /// A source that is late sends and settles only once in so many ticks.
+    pub source_block_ticks: u32,
     /// What one person counts for in the format that the world began in.
     person: u32,
 }
@@ -44,7 +46,7 @@ impl Crossing {
             charter.agencies.iter_mut().for_each(|agency| agency.quotas = Quotas::LIFTED);
         });
         land.cut.extend([(A, B), (B, A)]);
-        Self { land, carried: 0, one_way_ticks: ONE_WAY_TICKS, person }
+        Self { land, carried: 0, one_way_ticks: ONE_WAY_TICKS, source_block_ticks: 1, person }
     }
 
     /// Runs with a link that carries so many people a tick, and verdicts that are `late`.
@@ -52,8 +54,9 @@ impl Crossing {
         for _ in 0..ticks {
             let (now, mut room) = (self.land.now.next(), people * 80);
             let (carried, one_way_ticks) = (&mut self.carried, self.one_way_ticks);
+            let block = self.source_block_ticks;
             self.land.pass(A, B, |batch| {
-                if now.since(batch.tick) < one_way_ticks {
+                if now.since(Tick(batch.tick.0.next_multiple_of(block))) < one_way_ticks {
                     return false;
                 }
                 let left = batch.releases.iter().map(Release::held_bytes).sum::<u64>() - *carried;
@@ -62,7 +65,8 @@ impl Crossing {
                 room = room.saturating_sub(left);
                 passes
             });
-            self.land.pass(B, A, |batch| now.since(batch.tick) >= one_way_ticks + late);
+            let settles = (now.0 - 1) % block == 0;
+            self.land.pass(B, A, |batch| settles && now.since(batch.tick) >= one_way_ticks + late);
             self.land.run(1);
         }
     }

@@ -15,9 +15,10 @@ use super::{
     past::Past,
     services::Services,
     signer::Flushed,
+    slices::Slices,
     turns::{Between, Turns},
 };
-use crate::{ServerError, tuning::SYNC_AWAITED};
+use crate::ServerError;
 
 /// An outlet that discards everything. It is used while we replay our own log.
 struct Nowhere;
@@ -36,6 +37,7 @@ pub(super) struct Router {
     pub clients: ClientService,
     pub past: Past,
     heartbeats: Heartbeats,
+    slices: Slices,
     between: Between,
 }
 
@@ -48,8 +50,9 @@ impl Router {
     ) -> Self {
         let (clients, heartbeats) =
             (ClientService::new(services.world.clone()), Heartbeats::new(now.steady));
-        let (past, between) = Default::default();
-        let mut router = Self { services, crews, control, clients, past, heartbeats, between };
+        let (past, slices, between) = Default::default();
+        let mut router =
+            Self { services, crews, control, clients, past, heartbeats, slices, between };
         let (seats, mut replicas) = (router.services.seats(), Vec::new());
         for region in Vec::from_iter(router.services.store.votes.regions()) {
             if seats.contains(&region) {
@@ -279,9 +282,9 @@ impl Router {
         if self.crews.sketching_since().is_none() {
             return Moment::NEVER;
         }
-        let flushing_since = self.services.signer.flushing_since();
-        if flushing_since <= now && now < flushing_since + SYNC_AWAITED {
-            return flushing_since + SYNC_AWAITED;
+        let due = self.slices.due(now, self.services.signer.flushing_since());
+        if now < due {
+            return due;
         }
         out.write_now();
         self.crews.play_slice();

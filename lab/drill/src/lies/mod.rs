@@ -3,7 +3,7 @@
 //! real processes and the simulator run the same liar.
 //!
 //! Each kind of lie is a `Strategy`. Besides its own, every liar plays `ring`, which backs its
-//! accomplices, unless it is a councillor, only teases, or aims at locks or at the succession. With no orders it passes everything through untouched. It overhears only plain
+//! accomplices, unless it is a councillor, only teases or feints, or aims at locks or at the succession. With no orders it passes everything through untouched. It overhears only plain
 //! frames, so whoever runs it passes what arrives through an [`Interpreter`].
 
 mod adversary;
@@ -14,6 +14,7 @@ mod council;
 mod divide;
 mod equivocate;
 mod false_slice;
+mod feint;
 mod flood;
 mod forge;
 mod forgery;

@@ -110,6 +110,7 @@ pub enum Lie {
     Trip,
     Lurk,
     Tease,
+    Feint,
 }
 
 impl Lie {

@@ -39,6 +39,8 @@ use crate::{
 
 /// What a turn takes, apart from its syncs.
 const TURN: Duration = Duration::from_micros(100);
+/// The longest that a slice of a sketch takes, where those are frequent.
+const SLICE_MAX: Duration = ms(2);
 const IDLE_TURNS_MAX: u32 = 100;
 /// Enough for every kind of junk to arrive. What a full flood costs is measured on real servers.
 const FLOOD_PER_S: usize = 200;
@@ -252,6 +254,9 @@ impl Server {
                 self.jobs.push_back(job);
             }
         }
+        if self.stage.sketch_bytes.is_some() && self.honest_node().is_some_and(Node::is_sketching) {
+            self.alarm = self.alarm.max(now + self.dice.up_to(SLICE_MAX));
+        }
         let syncs = self.disk.take_syncs();
         self.repute.on_syncs(syncs);
         self.resumes = now + TURN + self.sync_time * syncs;
@@ -278,11 +283,12 @@ impl Server {
 
     /// Counts its acts, notes its forgeries, and sends what its agency's client has to say.
     fn attend_to_liar(&mut self, network: &mut Network) {
+        let besides = self.lie_besides();
         let (Some(Process::Liar(liar)), Role::Liar(order)) = (&mut self.process, &self.role) else {
             return;
         };
         for act in liar.take_acts() {
-            let how = if act.fault == order.fault { order.how } else { Lie::Tease };
+            let how = if act.fault == order.fault { order.how } else { besides };
             self.tally.add(Count::Acts(how), act.count);
         }
         let forgeries = liar.take_forgeries().into_iter();
@@ -326,7 +332,9 @@ impl Server {
                 segment_bytes: self.stage.segment_bytes,
                 history_bytes: if self.stage.has_defaults { HISTORY_BUDGET } else { 0 },
             };
-            Node::start(config, self.clock.read(now))
+            let mut node = Node::start(config, self.clock.read(now))?;
+            self.stage.sketch_bytes.into_iter().for_each(|bytes| node.sketch_from(bytes));
+            Ok::<_, ServerError>(node)
         };
         let mut process = match &self.role {
             Role::Honest => Process::Honest(Box::new(node(&self.disk, self.counter.clone())?)),
@@ -360,10 +368,15 @@ impl Server {
             junk_bytes: JUNK_BYTES,
         };
         let mut liar = Liar::new(node, kit);
-        let tease = LieOrder { how: Lie::Tease, fault: order.fault + 1, ..order.clone() };
-        let teases = order.fault & 4 == 0;
-        liar.obey(&Vec::from_iter([order.clone()].into_iter().chain(teases.then_some(tease))));
+        let other = LieOrder { how: self.lie_besides(), fault: order.fault + 1, ..order.clone() };
+        let has_other = order.fault & 4 == 0;
+        liar.obey(&Vec::from_iter([order.clone()].into_iter().chain(has_other.then_some(other))));
         Process::Liar(Box::new(liar))
+    }
+
+    /// What half of all liars do besides.
+    fn lie_besides(&self) -> Lie {
+        if self.stage.sketch_bytes.is_some() { Lie::Feint } else { Lie::Tease }
     }
 
     /// Turns an honest server into a liar with no restart, so that it keeps any lead that it has.
@@ -381,6 +394,7 @@ impl Server {
     pub fn stop(&mut self, now: Moment, how: Doom, downtime: Duration, network: &mut Network) {
         tracing::info!(server = %self.id, ?how, ?downtime, "stopping");
         self.tally += &self.paths();
+        self.tally.saw(Seen::StopsInSketches, self.honest_node().is_some_and(Node::is_sketching));
         let resumes = if self.is_destroyed { Moment::NEVER } else { now + downtime };
         (self.process, self.alarm, self.resumes) = (None, Moment(0), resumes);
         self.jobs.clear();

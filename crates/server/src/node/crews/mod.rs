@@ -20,6 +20,7 @@ struct Hosted {
 pub(super) struct Crews {
     rules: Arc<dyn Rules>,
     builder: Option<Builder>,
+    sketch_bytes: Option<usize>,
     salt: u64,
     hosted: Vec<Hosted>,
     /// Where each region's crew is in `hosted`.
@@ -31,12 +32,17 @@ impl Crews {
     pub fn new(world: &World, rules: Arc<dyn Rules>, salt: u64) -> Self {
         let (hosted, places) = Default::default();
         let postdated = Postdated::new(world.limits());
-        Self { rules, builder: None, salt, hosted, places, postdated }
+        Self { rules, builder: None, sketch_bytes: None, salt, hosted, places, postdated }
     }
 
     pub fn build_blocks_with(&mut self, builder: Builder) {
         self.wake_each(|crew| crew.build_blocks_with(builder.clone()));
         self.builder = Some(builder);
+    }
+
+    pub fn sketch_from(&mut self, bytes: usize) {
+        self.wake_each(|crew| crew.sketch_from(bytes));
+        self.sketch_bytes = Some(bytes);
     }
 
     /// Makes a replica that has yet to be given its checkpoint, if we have a seat in the region.
@@ -49,7 +55,8 @@ impl Crews {
     ) -> Option<Replica> {
         let Services { world, me, store, signer, .. } = services;
         let member = Member::new(world.clone(), self.rules.clone(), region, *me, self.salt)?;
-        let member = member.with(schedule.clone(), self.builder.clone());
+        let member =
+            member.with(schedule.clone(), self.builder.clone()).sketching_from(self.sketch_bytes);
         Some(Replica::new(member, store.votes.fence(region), votes, signer.fresh_nonce()))
     }
 

@@ -92,7 +92,8 @@ fn a_siblings_batch_that_is_invented_or_uncommitted_is_never_taken() {
 #[test]
 fn every_lie_of_a_follower_acts_and_deposes_nobody() {
     let needs_the_lead = |how: &Lie| {
-        matches!(how, Lie::Announce | Lie::Splice | Lie::Smuggle) || how.aims_at_succession()
+        matches!(how, Lie::Announce | Lie::Feint | Lie::Splice | Lie::Smuggle)
+            || how.aims_at_succession()
     };
     // There is no other chain to tease.
     let lies = Lie::iter().filter(|how| *how != Lie::Tease);
