@@ -819,6 +819,7 @@ The kernel's log shows that, and the clients of another world logged a step of 2
 | a draft of 4534dae5 | 390 to 393 | `tests/wide_faults.py` on 529 regions: kills, a freeze, a liar, a restart of all and a pause, with riders, loans, namesakes, a crowded class and retirements on arrival. | Watches and names held. The pause's density showed [G1853](bugs/G1853-a-density-moved-entities-over-a-line.md). Two other runs ended early, since the test gave its liar no address. |
 | 1bf2ada5, before its last rebase | 390 to 393 | The same, with 55 refusals. | Held: 236 tables, 2,580 snapshots and finds, and 3 grids. |
 | the same | 390 | A killed world of format 10 was started, resumed, played at 5x, and killed again, while two callers found names. | Held: 519 finds, and the audit of 4,777 ticks. Two earlier tries never read the world. One had not vouched for the copied disks, and the other unpacked them again in the same place. |
+| the fix of [S1890](bugs/S1890-a-liars-sketch-was-free.md) | P1 to P6 | A crowd of 40,000 a second, whose destination's leaders feinted, censored, were killed and were paused. | The audit held in [both runs](sketches.md#a-second-reading). The first was starved of CPU, and did not finish its crossings. |
 
 ## What no outside check tests
 

@@ -86,3 +86,28 @@ The packing and unpacking need no region, so they could have a second thread. Th
 | --- | --- |
 | `after_a_heavy_block_a_leader_that_is_behind_takes_fewer_ticks_at_a_time` | Its weight was a batch, so it now demands the opposite, under a name that says so. The timetable's own test still demands fewer ticks after a block whose ticks were heavy, with the same numbers. |
 | `lumps_shrink_the_allowance_only_when_very_late_and_never_far` | Blocks of 32 ticks must now leave the first allowance. Blocks of 48 must shrink it, to a quarter at most. |
+
+`a_sketch_on_a_block_that_loses_leaves_no_trace` now waits until the sketched tick could be proposed, and demands the same.
+
+## A second reading
+
+No way was found to a wrong result. Between two slices a region is in the state of a staged block of fewer ticks, so a search or a status sees only the hints that such a block gives.
+But a liar [gained by its sketches](bugs/S1890-a-liars-sketch-was-free.md), and [syncs could starve one](bugs/S1891-syncs-could-starve-a-sketch.md).
+The censor of `field-stampede` sketched the crowd and proposed without it, so each of its blocks took a heavy execution. That may be what the crowd lost above. The fix was not timed by itself.
+
+| what to do after a block that differs from its sketch | |
+| --- | --- |
+| Charge the leader. | An honest one's block differs after a pause, or if it turns out full. Excusing a block that is only shorter would let a liar do the same. |
+| Ignore its sketches for 10 s. | This was built. It needs no exception, and an honest leader only loses its head start. A liar still wastes one execution in that time. |
+
+**Seeds.** Those from 5×10^13 sketch blocks of 0, 60 or 300 bytes and more, and a slice takes up to 2 ms. The lie `feint` sends sketches that are false, too long, late, repeated or withheld.
+600 seeds passed, of seven kinds, with pauses, amendments, large crews and merges. Honest replicas began 366,000 sketches, of which 1,392 were belied, and 148 servers were stopped in the middle of one.
+
+**Real processes.** Eight servers carried 40,000 a second, while the destination's leaders feinted, censored, were killed and were paused. With eight cores of their own, the audit held and the p99 handoff was 94 ms, with a transfer of 144.
+A first run among some 200 busy threads got 0.17 cores in all. Its audit held too, but ticks were up to 41 s late, and 346,000 crossings had not finished.
+
+**The changed tests.** `lumps_shrink_…` is stricter at 32 ticks, and keeps the old floor at 48. Neither form shows that a lump ever shrinks the allowance.
+The test that was `after_a_heavy_block_…` is as exact, about the opposite rule. No story now has a leader take fewer ticks after heavy *ticks*. Only the timetable's unit test does.
+
+**A late source on a small link.** In the region's model, with links of 7 to 50% of the first allowance and blocks of 1 to 12 ticks, the mean queue was within one tick of the old rule's in all 20 cases.
+Both rules leave [a long one](bugs/L1631-a-large-link-queues-for-a-second.md).
