@@ -47,9 +47,8 @@ impl Past {
     ) -> Result<Option<Message>, ProofError> {
         match message {
             Message::FetchPast { below } => {
-                let answer =
-                    Envelope { region, message: blocks_below(&services.store, region, below) };
-                services.sender.add([from], answer);
+                let message = blocks_below(&services.store, region, below);
+                answer(services, sender, message);
             }
             Message::Past(blocks) => {
                 let Services { store, verifier, .. } = services;
@@ -60,7 +59,7 @@ impl Past {
             Message::FetchPiece { height, offset } => {
                 let message =
                     self.backfill.piece_of(now, &services.store, sender, (height, offset));
-                services.sender.add([from], Envelope { region, message });
+                answer(services, sender, message);
             }
             Message::Piece(piece) => {
                 let Services { store, verifier, .. } = services;
@@ -91,5 +90,13 @@ impl Past {
             }
         }
         Ok(None)
+    }
+}
+
+/// A mate gives up a block that enough of us say we lack. So we keep silent while it may be in our backlog.
+fn answer(services: &mut Services, (region, to): (RegionId, ServerId), message: Message) {
+    let is_refusal = matches!(&message, Message::Past(blocks) if blocks.is_empty());
+    if !(is_refusal && services.store.history().is_partial) {
+        services.sender.add([to], Envelope { region, message });
     }
 }

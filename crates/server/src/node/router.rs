@@ -78,7 +78,7 @@ impl Router {
             self.services.store.release(region);
             return None;
         };
-        if let Some(checkpoint) = self.services.store.checkpoints.load(region)
+        if let Some(checkpoint) = self.services.store.load_checkpoint(region)
             && let Err(why) = self.turns().with_context(now.steady, &mut Nowhere, |_, context| {
                 replica.restore(now, context, &checkpoint)
             })

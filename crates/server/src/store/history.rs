@@ -31,6 +31,8 @@ pub(crate) struct HistoryReader<'a> {
     pub(super) checkpoints: &'a Checkpoints,
     pub(super) retention: &'a Retention,
     pub(super) clock: &'a StoredClock,
+    /// Whether the disk may have older blocks than these, which are not indexed yet.
+    pub is_partial: bool,
 }
 
 impl<'a> HistoryReader<'a> {
@@ -56,6 +58,8 @@ impl<'a> HistoryReader<'a> {
     ) -> Result<&'a Vouched, Unavailable> {
         let stored = self.holdings(region).ok_or(Unavailable::NotHosted)?;
         let found = stored.checkpoints.sound().find(|vouched| vouched.id.tick <= at_most);
+        // Genesis is vouched for at once, and later ones only as their blocks are indexed.
+        let found = found.filter(|it| !self.is_partial || it.proof.is_some());
         let oldest = || stored.checkpoints.sound().last().map(|oldest| oldest.id.tick);
         found.ok_or_else(|| self.excuse(region, at_most, oldest()))
     }
@@ -132,7 +136,7 @@ impl<'a> HistoryReader<'a> {
 
     /// What to backfill next: the first of the gaps with the best prospect.
     pub fn gap(self, region: RegionId) -> Option<Gap> {
-        let stored = self.holdings(region)?;
+        let stored = self.holdings(region).filter(|_| !self.is_partial)?;
         let recent = stored.gaps(self.world.limits().keep_ticks);
         recent
             .chain(stored.gaps(self.ticks_wanted(region)))
@@ -162,6 +166,7 @@ impl<'a> HistoryReader<'a> {
         let (chain, wanted) = (&self.blocks.chains()[&region], self.ticks_wanted(region));
         let first_owed = chain.first_owed(wanted);
         let oldest = match self.prospect(region, wanted) {
+            _ if self.is_partial => None,
             Some(Prospect::Doubtful | Prospect::Hopeless) => oldest,
             _ if tick >= first_owed => None,
             Some(Prospect::Open) => oldest.map(|oldest| oldest.min(first_owed)),

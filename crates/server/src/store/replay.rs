@@ -1,20 +1,22 @@
-//! A start reads every entry of the log, and hands each to the part of the store that it belongs to.
+//! A start reads the log's entries, and hands each to the part of the store that it belongs to.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_group::LogRecord;
 use baton_protocol::*;
 
 use super::{
+    backlog::{Backlog, Link},
     blocks::{Blocks, EventsBeside},
     checkpoints::Checkpoints,
     jobs::Jobs,
     log::{
         certificates::{Certificates, unpack_alone},
-        entry::{Body, Entry, Events},
+        entry::{Body, Entry, Events, Opening},
         segment_files::{Extent, Flush, Place},
         segments::Segments,
     },
+    opening::needed_from,
     records::{clock::StoredClock, proofs::Proofs, stamps::Stamps},
     retention::Retention,
     votes::VoteLog,
@@ -33,11 +35,24 @@ pub(super) struct Replay {
     pub stamps: Stamps,
     /// In the log's order. They have yet to be checked.
     pub beside: Vec<EventsBeside>,
+    /// The segment at which it begins, if that is not the log's first.
+    from: Option<u64>,
+    /// That segment's first flush, if it is sound and has an opening.
+    opened: Option<Link>,
+    /// As the newest opening has it.
+    untrimmed: u32,
+    disowned: BTreeSet<RegionId>,
 }
 
 impl Replay {
     /// Begins with every region in which the server has ever had a seat.
-    pub fn new(world: &Arc<World>, me: ServerId, disk: &Arc<dyn Disk>, jobs: &Jobs) -> Self {
+    pub fn new(
+        world: &Arc<World>,
+        me: ServerId,
+        disk: &Arc<dyn Disk>,
+        jobs: &Jobs,
+        from: Option<u64>,
+    ) -> Self {
         let mut replay = Self {
             world: world.clone(),
             votes: VoteLog::new(world.clone()),
@@ -48,6 +63,10 @@ impl Replay {
             proofs: Proofs::default(),
             stamps: Stamps::default(),
             beside: Vec::new(),
+            from,
+            opened: None,
+            untrimmed: 0,
+            disowned: BTreeSet::new(),
         };
         let clauses =
             world.amendments_after(EditionId::FIRST).flat_map(|it| &it.bill.amendment.clauses);
@@ -70,16 +89,32 @@ impl Replay {
         self.votes.recall_flush(flush);
         let replayed = Certificates::unpack(&self.world, flush.trailer).and_then(|certificates| {
             flush.entries().try_for_each(|(extent, bytes)| {
-                self.entry(segments, &certificates, extent, decode(bytes).ok()?)
+                self.entry(segments, (flush, &certificates), extent, decode(bytes).ok()?)
             })
         });
         replayed.ok_or(ServerError::AnotherVersion)
     }
 
+    /// Whether the segments before the first that was read can wait. Note the checkpoints' files first.
+    pub fn is_enough(&self) -> bool {
+        let needed = needed_from(&self.votes, &self.blocks, &self.checkpoints);
+        self.opened.is_some_and(|opened| opened.place.segment <= needed)
+    }
+
+    /// Those of these segments that were not read.
+    pub fn backlog(&self, segments: &BTreeSet<u64>) -> Backlog {
+        let Some(opened) = self.opened else { return Backlog::default() };
+        let unread = segments.range(..opened.place.segment).copied().collect();
+        // A region that has no block here was given up since its older ones were logged.
+        let chains = self.blocks.chains().iter().filter(|(_, chain)| chain.last().is_some());
+        let regions = chains.map(|(region, _)| *region).filter(|it| !self.disowned.contains(it));
+        Backlog::new(unread, opened, regions.collect(), self.untrimmed)
+    }
+
     fn entry(
         &mut self,
         segments: &mut Segments,
-        certificates: &Certificates,
+        (flush, certificates): (Flush, &Certificates),
         extent: Extent,
         entry: Entry,
     ) -> Option<()> {
@@ -100,6 +135,7 @@ impl Replay {
                 self.commit(segments, extent, (body, certificates.get(certificate), events))?;
             }
             Entry::Disowned(region, highest) => {
+                self.disowned.insert(region);
                 self.blocks.disown(region);
                 self.checkpoints.disown(region, highest);
             }
@@ -107,6 +143,7 @@ impl Replay {
                 let [run_began, uptime] = [run_began_us, now_us].map(Duration::from_micros);
                 self.retention.horizons.recall(&self.world, run_began, uptime, extent.place);
             }
+            Entry::Opening(opening) => self.opening(flush, opening),
             Entry::Recorders(..) => {}
             Entry::Evidence(evidence, servers) | Entry::DatedEvidence(evidence, servers, _) => {
                 self.proofs.recall(evidence, servers)
@@ -118,6 +155,15 @@ impl Replay {
             Entry::Pledged(_) | Entry::Moved(_) => {}
         }
         Some(())
+    }
+
+    fn opening(&mut self, flush: Flush, Opening { untrimmed, skipped, ages, .. }: Opening) {
+        self.untrimmed = untrimmed;
+        self.votes.recall_skipped(skipped, flush);
+        if self.from == Some(flush.place.segment) && flush.place.offset == 0 {
+            self.opened = Some(Link { place: flush.place, previous: flush.previous });
+            self.retention.horizons.recall_ages(ages);
+        }
     }
 
     fn lock(&mut self, segments: &mut Segments, extent: Extent, block: Block, polka: Certificate) {

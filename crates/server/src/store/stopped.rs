@@ -6,7 +6,7 @@ use baton_group::{LogRecord, LoggedVotes};
 use baton_protocol::*;
 
 use super::{
-    Store,
+    NO_HINT, Store,
     identity::{disk_format, mark_format, server_with},
 };
 use crate::{Disk, ServerError, tuning::SEGMENT_BYTES};
@@ -30,7 +30,7 @@ impl StoppedStore {
             disk_format(disk, world, me).map(|found| format = found)
         };
         let (store, _) =
-            Store::open_if(world.clone(), key, (disk, &[]), SEGMENT_BYTES, note_format)?;
+            Store::open_if(world.clone(), key, (disk, &[]), (SEGMENT_BYTES, NO_HINT), note_format)?;
         Ok(Self { store, me: server_with(world, key)?, format })
     }
 

@@ -78,16 +78,26 @@ impl EventFiles {
         Self { disk, jobs, segments, gathering, unwritten, spare, settled }
     }
 
-    /// Takes up the files that an earlier incarnation left.
-    pub(super) fn open(&mut self, log: &Log, files: impl Iterator<Item = u64>, settled: Place) {
+    /// Takes up the files that an earlier incarnation left. The log has been read from segment `from` on,
+    /// and checkpoints cover all events before that.
+    pub(super) fn open(
+        &mut self,
+        (log, from): (&Log, u64),
+        files: impl Iterator<Item = u64>,
+        settled: Place,
+    ) {
+        let settled = settled.max(Place { segment: from, offset: 0 });
+        let is_unread = |segment: &u64| *segment < from && log.segments.get(*segment).is_some();
+        let (unread, files): (Vec<_>, Vec<_>) = files.partition(is_unread);
         let named = log.segments.range(..).filter(|(_, segment)| segment.events_end > 0);
         (self.segments, self.settled) = (named.map(|(number, _)| number).collect(), settled);
-        let strays = files.filter(|segment| !self.segments.contains(segment));
+        let strays = files.into_iter().filter(|segment| !self.segments.contains(segment));
         strays.for_each(|segment| self.jobs.remove_file(events_name(segment)));
         // An empty piece syncs its file, with all that the replay is about to write there again.
         for segment in self.segments.clone() {
             self.write_later(Piece { segment, ..Piece::default() });
         }
+        self.segments.extend(unread);
         let segment = log.end().segment;
         let end = log.segments.get(segment).map_or(0, |it| it.events_end);
         let offset = end.next_multiple_of(PAGE as u64);

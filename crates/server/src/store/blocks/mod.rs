@@ -381,10 +381,10 @@ impl Blocks {
     }
 
     /// Takes up the files of events that an earlier incarnation left, and checks all that the log says is
-    /// in them. `beside` is in the log's order.
+    /// in them. It has been read from segment `from` on, and `beside` is in its order.
     pub fn open_events(
         &mut self,
-        log: &Log,
+        (log, from): (&Log, u64),
         checkpoints: &Checkpoints,
         files: impl Iterator<Item = u64>,
         beside: &[EventsBeside],
@@ -395,7 +395,7 @@ impl Blocks {
             offset: it.span.end().next_multiple_of(PAGE as u64),
             ..it.commit_at
         };
-        self.events.open(log, files, covered.map(page_end).unwrap_or_default());
+        self.events.open((log, from), files, covered.map(page_end).unwrap_or_default());
         for beside in beside.chunk_by(|a, b| a.commit_at.segment == b.commit_at.segment) {
             let file = self.events.read_beside(beside[0].commit_at.segment, 0, usize::MAX)?;
             for lost in beside.iter().filter(|it| !it.span.is_in(&file)) {

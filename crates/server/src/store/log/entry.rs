@@ -1,7 +1,7 @@
 //! What the log's entries look like on disk. Blocks and events are packed as they are on a link,
 //! and a block is written once: with its lock, which its commit then points back to.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use baton_group::{CouncilVotes, LogRecord};
 use baton_protocol::*;
@@ -64,6 +64,29 @@ pub(crate) enum Entry {
         inputs: Bytes,
         polka: Held,
     },
+    Opening(Opening),
+}
+
+/// Ends what a segment's first flush restates. It has what else a start would learn from older segments,
+/// but for their blocks.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Opening {
+    /// The oldest segment that a start must read before the server votes.
+    pub needed_from: u64,
+    /// How many segments in a row, up to this one, were begun without trimming.
+    pub untrimmed: u32,
+    /// The sequence numbers that starts have left out, each with the segment whose flush shows that.
+    pub skipped: Vec<(u64, Range<u64>)>,
+    pub ages: Ages,
+}
+
+/// How old the log's parts are. The times are those of [`Entry::Uptime`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ages {
+    pub run_began_us: u64,
+    pub overdue: Place,
+    /// Later ends of the log, each with the uptime at which it was the end.
+    pub ends: Vec<(u64, Place)>,
 }
 
 // What format 8 kept of its agreement on the clock. It is read past, and means nothing now.

@@ -15,7 +15,7 @@ use std::{cell::RefCell, collections::BTreeSet, io, sync::Arc};
 use baton_protocol::*;
 use certificates::{Certificates, Held, RecentlyRead};
 use entry::Entry;
-use segment_files::{Extent, Flush, Place, SegmentFiles, segment_name};
+use segment_files::{Extent, Flush, Place, SegmentFiles, SegmentReader, segment_name};
 use segments::{Segment, Segments};
 use sync::LogSync;
 
@@ -65,21 +65,25 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    /// Gives `visit` every sound flush in order. Also returns the flushes that come after damage.
+    pub fn reader_of(world: &World, key: &SecretKey, disk: Arc<dyn Disk>) -> SegmentReader {
+        let secret =
+            blake3::derive_key("baton log checks, version 1", &encode(&(key.seed(), world.id())));
+        SegmentReader::new(disk, secret)
+    }
+
+    /// Gives `visit` every sound flush in order, from segment `from` on. Also returns the flushes that come
+    /// after damage.
     pub fn open(
         world: Arc<World>,
-        key: &SecretKey,
+        (reader, from): (SegmentReader, u64),
         (disk, jobs): (Arc<dyn Disk>, Jobs),
         (numbers, segment_bytes): (&BTreeSet<u64>, u64),
         copy: &[u8],
         mut visit: impl FnMut(&mut Segments, Flush) -> Result<(), ServerError>,
     ) -> Result<(Self, Vec<Place>), ServerError> {
-        let secret =
-            blake3::derive_key("baton log checks, version 1", &encode(&(key.seed(), world.id())));
-        let mut segments = Segments::default();
-        let (files, damage) = SegmentFiles::open(disk.clone(), secret, (numbers, copy), |flush| {
-            visit(&mut segments, flush)
-        })?;
+        let (mut segments, read) = (Segments::default(), numbers.range(from..).copied().collect());
+        let (files, damage) =
+            SegmentFiles::open(reader, (&read, copy), |flush| visit(&mut segments, flush))?;
         numbers.range(..=files.end.segment).for_each(|segment| _ = segments.entry(*segment));
         // The segments past the log's end were prepared and never used, or are wholly damaged.
         numbers.range(files.end.segment + 1..).for_each(|it| jobs.remove_file(segment_name(*it)));
@@ -98,6 +102,10 @@ impl Log {
             recyclable: None,
         };
         Ok((log, damage))
+    }
+
+    pub fn reader(&self) -> SegmentReader {
+        self.files.reader.clone()
     }
 
     /// Counts every flush from now on.

@@ -60,17 +60,25 @@ impl Extent {
 /// A sound flush, as a start finds it.
 #[derive(Clone, Copy)]
 pub(crate) struct Flush<'a> {
-    place: Place,
+    pub place: Place,
+    /// With its head, and without the padding to a page.
+    whole: &'a [u8],
     entries: &'a [u8],
     pub trailer: &'a [u8],
     pub previous: u64,
-    sequence: u64,
+    pub sequence: u64,
 }
 
 impl<'a> Flush<'a> {
     /// The sequence numbers between the flush before and this one, which a start has left out.
     pub fn skipped(self) -> Range<u64> {
         self.previous.saturating_add(1)..self.sequence
+    }
+
+    /// Where the next flush begins.
+    fn end(self) -> Place {
+        let offset = self.place.offset + self.whole.len().next_multiple_of(PAGE) as u64;
+        Place { offset, ..self.place }
     }
 
     pub fn entries(self) -> impl Iterator<Item = (Extent, &'a [u8])> {
@@ -106,9 +114,81 @@ pub fn is_log_file(name: &str) -> bool {
     segment_number(name).is_some()
 }
 
-pub(crate) struct SegmentFiles {
+/// Finds the sound flushes in segments, on any thread.
+#[derive(Clone)]
+pub(crate) struct SegmentReader {
     disk: Arc<dyn Disk>,
     secret: [u8; 32],
+}
+
+impl SegmentReader {
+    pub fn new(disk: Arc<dyn Disk>, secret: [u8; 32]) -> Self {
+        Self { disk, secret }
+    }
+
+    pub fn read(&self, segment: u64) -> io::Result<Vec<u8>> {
+        self.read_at(Place { segment, offset: 0 }, usize::MAX)
+    }
+
+    /// As much of a segment as its first flush claims to take.
+    pub fn read_first_flush(&self, segment: u64) -> io::Result<Vec<u8>> {
+        let start = Place { segment, offset: 0 };
+        let head = self.read_at(start, HEAD_BYTES)?;
+        match decode::<FlushHead>(head.get(CHECK_BYTES..).unwrap_or_default()) {
+            Ok(head) if head.segment == segment => {
+                self.read_at(start, HEAD_BYTES.saturating_add(head.len as usize))
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// The sound flushes in a segment's bytes, in order.
+    pub fn flushes<'a>(&self, segment: u64, bytes: &'a [u8]) -> impl Iterator<Item = Flush<'a>> {
+        let mut from = 0;
+        std::iter::from_fn(move || {
+            let parse = |at: usize| self.parse(Place { segment, offset: at as u64 }, &bytes[at..]);
+            let flush = (from..bytes.len()).step_by(PAGE).find_map(parse)?;
+            from = flush.end().offset as usize;
+            Some(flush)
+        })
+    }
+
+    fn parse<'a>(&self, place: Place, bytes: &'a [u8]) -> Option<Flush<'a>> {
+        let FlushHead { segment, len, previous, sequence, trailer_len } =
+            decode(bytes.get(CHECK_BYTES..HEAD_BYTES)?).ok()?;
+        let whole = bytes.get(..HEAD_BYTES.checked_add(len.try_into().ok()?)?)?;
+        let sound = segment == place.segment
+            && sequence > 0
+            && (ENTRY_HEAD_BYTES as u64..=len).contains(&trailer_len.into())
+            && self.check(&whole[CHECK_BYTES..]) == whole[..CHECK_BYTES];
+        sound.then(|| {
+            let (entries, trailer) =
+                whole[HEAD_BYTES..].split_at((len - u64::from(trailer_len)) as usize);
+            Flush {
+                place,
+                whole,
+                entries,
+                trailer: &trailer[ENTRY_HEAD_BYTES..],
+                previous,
+                sequence,
+            }
+        })
+    }
+
+    fn check(&self, bytes: &[u8]) -> [u8; CHECK_BYTES] {
+        *blake3::keyed_hash(&self.secret, bytes)
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash is longer than a check")
+    }
+
+    fn read_at(&self, place: Place, len: usize) -> io::Result<Vec<u8>> {
+        files::read(&*self.disk, &segment_name(place.segment), place.offset, len)
+    }
+}
+
+pub(crate) struct SegmentFiles {
+    pub reader: SegmentReader,
     /// Where the next flush goes.
     pub end: Place,
     /// The sequence number of the last flush that was written.
@@ -121,80 +201,40 @@ impl SegmentFiles {
     /// Gives `visit` every sound flush in order. Also returns the flushes that come after damage.
     /// If `copy` is the flush after the last, which a second store has kept, it is put in its place.
     pub fn open(
-        disk: Arc<dyn Disk>,
-        secret: [u8; 32],
+        reader: SegmentReader,
         (segments, copy): (&BTreeSet<u64>, &[u8]),
         mut visit: impl FnMut(Flush) -> Result<(), ServerError>,
     ) -> Result<(Self, Vec<Place>), ServerError> {
-        let end = Place { segment: segments.first().copied().unwrap_or(0), offset: 0 };
-        let mut log = Self { disk, secret, end, sequence: 0, pending: vec![0; HEAD_BYTES] };
-        let (first, mut damage, mut last) = (log.end, Vec::new(), None);
-        tail::recover(&*log.disk)?;
+        let first = Place { segment: segments.first().copied().unwrap_or(0), offset: 0 };
+        let (mut end, mut sequence, mut damage, mut last) = (first, 0, Vec::new(), None);
+        tail::recover(&*reader.disk)?;
         for &segment in segments {
-            let bytes = log.read_at(Place { segment, offset: 0 }, usize::MAX)?;
-            let (mut offset, mut newest) = (0, None);
-            while offset < bytes.len() {
-                let Some((head, body)) = log.parse_flush(segment, &bytes[offset..]) else {
-                    offset += PAGE;
-                    continue;
-                };
-                let place = Place { segment, offset: offset as u64 };
+            let (bytes, mut newest) = (reader.read(segment)?, None);
+            for flush in reader.flushes(segment, &bytes) {
                 // A flush that does not name the one before it follows damage. The very first is an
-                // exception, since its predecessor was trimmed.
-                if head.previous != log.sequence && place != first {
-                    damage.push(place);
+                // exception, since its predecessor was trimmed, or is read later.
+                if flush.previous != sequence && flush.place != first {
+                    damage.push(flush.place);
                 }
-                log.take_up(place, (head, body), &mut visit)?;
-                newest = Some((place, offset..offset + HEAD_BYTES + body.len()));
-                offset = log.end.offset as usize;
+                visit(flush)?;
+                (sequence, end, newest) = (flush.sequence, flush.end(), Some(flush));
             }
-            last = newest.map(|(place, range)| (place, bytes[range].to_vec())).or(last);
+            last = newest.map(|flush| (flush.place, flush.whole.to_vec())).or(last);
         }
-        for segment in segments.range(log.end.segment..) {
-            if let Some((head, body)) = log.parse_flush(*segment, copy)
-                && head.previous == log.sequence
+        for &segment in segments.range(end.segment..) {
+            if let Some(flush) = reader.parse(end.max(Place { segment, offset: 0 }), copy)
+                && flush.previous == sequence
             {
-                let place = log.end.max(Place { segment: *segment, offset: 0 });
-                log.take_up(place, (head, body), &mut visit)?;
-                last = Some((place, copy.to_vec()));
+                visit(flush)?;
+                (sequence, end) = (flush.sequence, flush.end());
+                last = Some((flush.place, copy.to_vec()));
             }
         }
         if let Some((place, mut flush)) = last {
             flush.resize(flush.len().next_multiple_of(PAGE), 0);
-            tail::write_again(&*log.disk, place, &flush)?;
+            tail::write_again(&*reader.disk, place, &flush)?;
         }
-        Ok((log, damage))
-    }
-
-    /// Makes a sound flush the last of the log.
-    fn take_up(
-        &mut self,
-        place: Place,
-        (FlushHead { previous, sequence, trailer_len, .. }, body): (FlushHead, &[u8]),
-        visit: &mut impl FnMut(Flush) -> Result<(), ServerError>,
-    ) -> Result<(), ServerError> {
-        let (entries, trailer) = body.split_at(body.len() - trailer_len as usize);
-        visit(Flush { place, entries, trailer: &trailer[ENTRY_HEAD_BYTES..], previous, sequence })?;
-        let offset = place.offset + (HEAD_BYTES + body.len()).next_multiple_of(PAGE) as u64;
-        (self.sequence, self.end) = (sequence, Place { offset, ..place });
-        Ok(())
-    }
-
-    fn check(&self, bytes: &[u8]) -> [u8; CHECK_BYTES] {
-        *blake3::keyed_hash(&self.secret, bytes)
-            .as_bytes()
-            .first_chunk()
-            .expect("a hash is longer than a check")
-    }
-
-    fn parse_flush<'a>(&self, segment: u64, bytes: &'a [u8]) -> Option<(FlushHead, &'a [u8])> {
-        let head: FlushHead = decode(bytes.get(CHECK_BYTES..HEAD_BYTES)?).ok()?;
-        let whole = bytes.get(..HEAD_BYTES.checked_add(head.len.try_into().ok()?)?)?;
-        let sound = head.segment == segment
-            && head.sequence > 0
-            && (ENTRY_HEAD_BYTES as u64..=head.len).contains(&head.trailer_len.into())
-            && self.check(&whole[CHECK_BYTES..]) == whole[..CHECK_BYTES];
-        sound.then_some((head, &whole[HEAD_BYTES..]))
+        Ok((Self { reader, end, sequence, pending: vec![0; HEAD_BYTES] }, damage))
     }
 
     pub fn pending_bytes(&self) -> usize {
@@ -225,11 +265,11 @@ impl SegmentFiles {
             trailer_len,
         };
         self.pending[CHECK_BYTES..HEAD_BYTES].copy_from_slice(&encode(&head));
-        let check = self.check(&self.pending[CHECK_BYTES..]);
+        let check = self.reader.check(&self.pending[CHECK_BYTES..]);
         self.pending[..CHECK_BYTES].copy_from_slice(&check);
         self.pending.resize(self.pending.len().next_multiple_of(PAGE), 0);
         let name = segment_name(self.end.segment);
-        self.disk.write_at(&name, self.end.offset, &self.pending)?;
+        self.reader.disk.write_at(&name, self.end.offset, &self.pending)?;
         self.end.offset += self.pending.len() as u64;
         self.sequence = sequence;
         let copy = (self.pending.len() <= copy_max).then(|| Bytes::copy_from_slice(&self.pending));
@@ -253,13 +293,13 @@ impl SegmentFiles {
         if self.is_pending(place) {
             return Ok(decoded(&self.pending[(place.offset - self.end.offset) as usize..]));
         }
-        Ok(decoded(&self.read_at(place, len as usize)?))
+        Ok(decoded(&self.reader.read_at(place, len as usize)?))
     }
 
     /// Reads the trailer of the flush on disk that holds this entry. Returns `None` if it is corrupt.
     pub fn read_trailer(&self, extent: Extent) -> io::Result<Option<Vec<u8>>> {
         let flush = extent.flush();
-        let head = self.read_at(flush, HEAD_BYTES)?;
+        let head = self.reader.read_at(flush, HEAD_BYTES)?;
         let found = decode(head.get(CHECK_BYTES..).unwrap_or_default()).ok().and_then(
             |FlushHead { len, trailer_len, .. }| {
                 let before = len.checked_sub(trailer_len.into())?;
@@ -268,11 +308,7 @@ impl SegmentFiles {
             },
         );
         let Some((place, len)) = found else { return Ok(None) };
-        Ok(parse_entry(&self.read_at(place, len)?).map(<[u8]>::to_vec))
-    }
-
-    fn read_at(&self, place: Place, len: usize) -> io::Result<Vec<u8>> {
-        files::read(&*self.disk, &segment_name(place.segment), place.offset, len)
+        Ok(parse_entry(&self.reader.read_at(place, len)?).map(<[u8]>::to_vec))
     }
 }
 
@@ -316,7 +352,8 @@ mod tests {
         let segments =
             disk.list().unwrap().iter().filter_map(|name| segment_number(name)).collect();
         let mut entries = Vec::new();
-        let (log, damage) = SegmentFiles::open(disk.clone(), [7; 32], (&segments, &[]), |flush| {
+        let reader = SegmentReader::new(disk.clone(), [7; 32]);
+        let (log, damage) = SegmentFiles::open(reader, (&segments, &[]), |flush| {
             assert_eq!(flush.trailer, b"trailer");
             entries.extend(flush.entries().map(|(_, entry)| decode::<u32>(entry).unwrap()));
             Ok(())

@@ -161,6 +161,18 @@ impl<'a> Holdings<'a> {
         Some(self.chain.extents().get(&self.checkpoints.sound().next()?.id.height)?.place)
     }
 
+    /// The oldest segment with a block that a start executes again, or begins after. It is 0 if the log has
+    /// blocks, but none that follows a checkpoint.
+    pub fn replayed_from(self) -> Option<u64> {
+        let blocks = self.chain.extents();
+        let mut heights = self.checkpoints.sound().map(|it| it.id.height);
+        let Some(start) = heights.find(|height| blocks.get(&height.next()).is_some()) else {
+            return blocks.last().map(|_| 0);
+        };
+        let replayed = blocks.iter().rev().take_while(|(height, _)| *height >= start);
+        replayed.map(|(_, extent)| extent.place.segment).min()
+    }
+
     /// The checkpoint that a restart and the last `keep_ticks` need, or the oldest before it whose blocks
     /// begin in segment `kept_from` or later.
     pub fn oldest_to_keep(

@@ -11,10 +11,14 @@ use std::{collections::VecDeque, time::Duration};
 
 use baton_protocol::*;
 
-use crate::store::log::{Log, entry::Entry, segment_files::Place};
+use crate::store::log::{
+    Log,
+    entry::{Ages, Entry},
+    segment_files::Place,
+};
 
 /// Where the log ended a fixed time ago.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Horizon {
     pub place: Place,
     /// The later ends of the log, each with the uptime at which it was the end.
@@ -60,6 +64,26 @@ impl Horizons {
         (self.run_began, self.uptime, self.logged_uptime) = (run_began, uptime, uptime);
         let [_, overdue] = spans(world);
         self.note_end(place, [overdue; 2]);
+    }
+
+    /// What a start needs in place of the uptimes in the segments so far. One end of each is enough.
+    pub fn ages(&self) -> Ages {
+        let ends = self.overdue.since.iter().map(|(at, end)| (at.as_micros() as u64, *end));
+        let mut ends = Vec::from_iter(ends.rev());
+        ends.dedup_by_key(|(_, end)| end.segment);
+        ends.reverse();
+        Ages { run_began_us: self.run_began.as_micros() as u64, overdue: self.overdue.place, ends }
+    }
+
+    /// Takes the ages that a start has found in the first segment that it reads.
+    pub fn recall_ages(&mut self, Ages { run_began_us, overdue, ends }: Ages) {
+        let since = ends.into_iter().map(|(at, end)| (Duration::from_micros(at), end)).collect();
+        self.overdue = Horizon { place: overdue, since };
+        self.kept = self.overdue.clone();
+        self.run_began = Duration::from_micros(run_began_us);
+        self.uptime =
+            self.kept.since.back().map_or(self.run_began, |(at, _)| self.run_began.max(*at));
+        self.logged_uptime = self.uptime;
     }
 
     pub fn uptime(&self) -> Duration {

@@ -182,12 +182,17 @@ fn a_power_cut_during_a_replay_takes_no_events_that_a_checkpoint_covers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue R725")]
 fn a_start_does_not_wait_for_history_that_only_the_budget_keeps() {
     let mut rig = Rig::new();
     rig.store.keep_history(100 * SEGMENT);
     rig.run(10 * KEEP_STEPS, &[WEST, EAST]);
     let disk = Flaky::copy_of(&rig, None);
     disk.refuse("log-00000002");
-    assert!(open(&rig.fixture, disk).is_ok(), "known issue R725: it reads every segment first");
+    let (mut store, _) = start(&rig.fixture, disk).unwrap();
+    // It still stops the server, once its turn has come.
+    let read_on = |_| {
+        store.index_backlog();
+        store.finish_jobs()
+    };
+    assert!((0..1_000).try_for_each(read_on).unwrap_err().to_string().contains("log-00000002"));
 }

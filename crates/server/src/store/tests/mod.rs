@@ -1,5 +1,6 @@
 //! The store alone, fed with made-up records. It checks no certificates, so these have none.
 
+mod backlog;
 mod budget;
 mod checkpoints;
 mod claims;
@@ -222,5 +223,15 @@ fn open(
     fixture: &Fixture,
     disk: Arc<dyn Disk>,
 ) -> Result<(Store, BTreeMap<RegionId, LoggedVotes>), ServerError> {
-    Store::open(fixture.world.clone(), &fixture.server_keys[0], disk, SEGMENT)
+    let (mut store, votes) = start(fixture, disk)?;
+    store.finish_backlog()?;
+    Ok((store, votes))
+}
+
+/// The same, with its backlog unread.
+fn start(
+    fixture: &Fixture,
+    disk: Arc<dyn Disk>,
+) -> Result<(Store, BTreeMap<RegionId, LoggedVotes>), ServerError> {
+    Store::start(fixture.world.clone(), &fixture.server_keys[0], (disk, &[]), SEGMENT)
 }

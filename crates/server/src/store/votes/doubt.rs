@@ -31,7 +31,8 @@ pub(crate) fn judge(
     disk: &dyn Disk,
     counter: Arc<dyn Counter>,
 ) -> io::Result<Judgement> {
-    let (end, is_vouched_for) = votes.log_end(log);
+    let skipped = votes.skipped();
+    let (end, is_vouched_for) = votes.log_end(log, &skipped);
     let (last, verdict) = (end.last, counter.judge(end));
     // The word of `init` or of an operator ends with our first flush, and nothing is signed before that.
     let is_vouched_for = is_vouched_for || last == FIRST_FLUSH;

@@ -45,8 +45,11 @@ pub(crate) struct VoteLog {
     council_fence: Fence,
     council: CouncilVotes,
     /// The sequence numbers that earlier starts left out, since the disk was last blank. If it had
-    /// been rolled back before such a start, it has lost whatever was signed with them.
-    skipped: Vec<Range<u64>>,
+    /// been rolled back before such a start, it has lost whatever was signed with them. Each has the
+    /// segment whose flush shows it, and is kept for as long as that.
+    skipped: Vec<(u64, Range<u64>)>,
+    /// Whether the disk has been blank at any time since the last flush was begun.
+    was_blank: bool,
     /// Of the last flush that the start found: the number of the one before, and whether it has an
     /// [`Entry::Vouched`].
     previous_flush: u64,
@@ -65,6 +68,7 @@ impl VoteLog {
             council_fence,
             council,
             skipped,
+            was_blank: true,
             previous_flush,
             is_vouched_for,
             damage_seen,
@@ -93,8 +97,16 @@ impl VoteLog {
     }
 
     /// The sequence numbers below [`Log::sequence`] that this disk is sure not to have used.
-    pub fn skipped(&self) -> &[Range<u64>] {
-        &self.skipped
+    pub fn skipped(&self) -> Vec<Range<u64>> {
+        self.skipped.iter().map(|(_, numbers)| numbers.clone()).collect()
+    }
+
+    /// The oldest segment that may hold a vote of the region which still matters.
+    pub fn live_from(&self, region: RegionId) -> Option<u64> {
+        let votes = self.regions.get(&region).filter(|it| it.logged.highest() > Height(0))?;
+        // A prevote may be cast a height ahead, and a start cannot tell whether it has read all the
+        // votes of the first height that it meets.
+        Some(votes.heights_begun[0].segment)
     }
 
     pub fn logged(&self, region: RegionId) -> Option<&LoggedVotes> {
@@ -110,9 +122,8 @@ impl VoteLog {
     }
 
     /// How the log ended when the start read it, and whether an operator vouched for that end.
-    fn log_end(&self, log: &Log) -> (LogEnd<'_>, bool) {
-        let end =
-            LogEnd { previous: self.previous_flush, last: log.sequence(), skipped: &self.skipped };
+    fn log_end<'a>(&self, log: &Log, skipped: &'a [Range<u64>]) -> (LogEnd<'a>, bool) {
+        let end = LogEnd { previous: self.previous_flush, last: log.sequence(), skipped };
         (end, self.is_vouched_for)
     }
 
@@ -188,16 +199,43 @@ impl VoteLog {
             None => return,
         }
         if self.is_blank() {
+            self.was_blank = true;
             self.skipped.clear();
         }
     }
 
     /// Takes the head of a flush that a start has found, before its entries.
     pub fn recall_flush(&mut self, flush: Flush) {
-        if !flush.skipped().is_empty() && !self.is_blank() {
-            self.skipped.push(flush.skipped());
-        }
+        self.end_recall();
+        self.note_flush(flush.place.segment, flush.skipped());
         (self.previous_flush, self.is_vouched_for) = (flush.previous, false);
+    }
+
+    /// Call it when all that has been recalled so far is whole flushes.
+    pub fn end_recall(&mut self) {
+        self.was_blank = self.is_blank();
+    }
+
+    /// Takes the numbers that a flush has left out, if any.
+    pub fn note_flush(&mut self, segment: u64, skipped: Range<u64>) {
+        if !skipped.is_empty() && !self.was_blank {
+            self.skipped.push((segment, skipped));
+        }
+        self.was_blank = self.is_blank();
+    }
+
+    /// Takes the numbers that were left out before this flush, which has just restated the fences.
+    pub fn recall_skipped(&mut self, skipped: Vec<(u64, Range<u64>)>, flush: Flush) {
+        self.skipped = skipped;
+        self.recall_flush(flush);
+    }
+
+    /// The numbers for a new segment to restate.
+    pub fn skipped_to_restate(&mut self, log: &Log) -> Vec<(u64, Range<u64>)> {
+        // The last segment to be trimmed stays on the disk until it is reused.
+        let oldest = log.segments.range(..).next().map_or(0, |(oldest, _)| oldest);
+        self.skipped.retain(|(segment, _)| segment + 1 >= oldest);
+        self.skipped.clone()
     }
 
     pub fn recall_council_votes(&mut self, votes: CouncilVotes) {
@@ -231,7 +269,7 @@ impl VoteLog {
         };
         // Each segment restates the fences and the council's votes.
         if last.segment < log.end().segment && self.regions.iter().all(has_outgrown) {
-            tracing::warn!("old history in the log is damaged, so this disk may be failing");
+            warn_of_old_damage();
         } else {
             tracing::warn!(
                 "the log is damaged, so this server will not vote until its groups have let it rejoin"
@@ -242,6 +280,15 @@ impl VoteLog {
         }
         self.damage_seen.extend(damage);
         true
+    }
+
+    /// Takes damage in the segments that the start left unread, which hold no vote that matters.
+    pub fn note_old_damage(&mut self, log: &mut Log, damage: Vec<Place>) {
+        let new = Vec::from_iter(damage.into_iter().filter(|it| self.damage_seen.insert(*it)));
+        if !new.is_empty() {
+            warn_of_old_damage();
+        }
+        new.into_iter().for_each(|place| _ = log.append(&Entry::DamageSeen(place)));
     }
 
     /// Appends again what belongs to no height: the fences, the council's votes and the notes of damage.
@@ -269,6 +316,10 @@ impl VoteLog {
         }
         log.note_copy(from);
     }
+}
+
+fn warn_of_old_damage() {
+    tracing::warn!("old history in the log is damaged, so this disk may be failing");
 }
 
 #[cfg(test)]
