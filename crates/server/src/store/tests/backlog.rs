@@ -75,6 +75,8 @@ fn with_history() -> Rig {
         rig.run(1, &BOTH);
         BOTH.iter().for_each(|region| _ = rig.store.load_checkpoint(*region));
     }
+    rig.store.blocks.events.write(&rig.store.log);
+    rig.run_jobs();
     rig
 }
 

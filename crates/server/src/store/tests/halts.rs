@@ -154,7 +154,8 @@ fn large_blocks_are_copied_a_little_with_each_flush() {
 
 #[test]
 fn running_regions_are_never_copied_and_a_halted_one_once_in_a_while() {
-    let is_copying = |rig: &Rig| rig.store.log.unflushed_bytes() > 200;
+    let is_copying =
+        |rig: &Rig| rig.store.log.segments.range(..).any(|(_, it)| it.copied_at.is_some());
     let mut rig = Rig::new();
     for _ in 0..5 * OVERDUE_STEPS {
         rig.run(1, &[WEST, EAST]);
