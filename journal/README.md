@@ -85,6 +85,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [packed-log](packed-log.md): the log holds each block once and packed, with one multiproof for each flush. That is a quarter of the bytes.
 - [events-beside](events-beside.md): events are written a second late to a file of their own, and a start makes lost ones again.
 - [halted-regions](halted-regions.md): what a halted region needs is logged again, so that the shared log can be trimmed.
+- [short-start](short-start.md): a start reads only the segments that its votes and replays need, and indexes the rest while it runs.
 - [history-budget](history-budget.md): servers keep old ticks up to a budget of disk, and warn of a recorder that is about to miss them.
 - [transport](transport.md): links use `mio` and `rustls` on the server's own thread, with no async runtime.
 - [wake-or-step](wake-or-step.md): entities wake on events, and are not all stepped in each tick.

@@ -32,7 +32,7 @@ One server of four had a budget of 2 GiB, and its mates had none. The world had 
 | memory | not measured | 169 MB |
 
 A start reads the whole log, which is 6 to 7 s of CPU for each GiB here. A profile shows no one cause: hashing takes a quarter, and the rest is unpacking and indexing. So the default is 1 GiB, and not the 2 that were first chosen.
-A start that indexed old segments in the background would remove that cost, and allow a far larger default. It is not built. It needs compaction to go on as if there were no budget, so that the newer segments are enough to vote with.
+A start that indexed old segments in the background would remove that cost, and allow a far larger default. It was [built later](short-start.md).
 
 ## Who warns
 

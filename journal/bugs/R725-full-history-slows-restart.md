@@ -1,6 +1,6 @@
 # R725. With a full history, a restart halts a group for 6 to 7 s
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the core.
 
@@ -8,9 +8,8 @@
 
 **Cause.** A start checks and indexes every segment, and every file of events, before it listens.
 
-**Fix.** None was tried, for want of time. What only the budget keeps could be indexed in the background. The log would have to say from which segment on it has all votes that count, and the server must call no older tick gone meanwhile.
+**Fix.** Each segment says how far back a start must read, and the rest is indexed while the server runs: see [the decision](../short-start.md). [R1870](R1870-a-halted-region-slows-a-start.md) is what remains.
 
-**Tests.** `a_start_does_not_wait_for_history_that_only_the_budget_keeps` is expected to fail.
+A start could not simply leave the old segments for later. The heads of their flushes were the only record of the numbers that earlier starts skipped, and those expose a disk that was put back. Each segment now restates them.
 
-**A second look,** with nothing built. A start cannot simply leave the old segments for later. The heads of their flushes are the only record of the numbers that earlier starts skipped (`Index::skipped`), and those expose a disk that was put back.
-A server that voted before it had read them would expose fewer old disks than now. So each segment would first have to restate them, which is a new record in the log.
+**Tests.** `a_start_does_not_wait_for_history_that_only_the_budget_keeps`, and those of `store/tests/backlog.rs`.

@@ -65,10 +65,10 @@ open at format 10.
 - [R707](R707-restart-overruns-budget.md): After a restart, a data folder passed its budget
 - [R713](R713-old-rot-halts-group.md): One bad bit in the old history of two servers halted their group
 - [R714](R714-renamed-folder-is-doubted.md): A `mv` of the data folder made a server doubtful
-- [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s
 - [R900](R900-parts-without-their-notes.md): Parts without their notes gave wrong times, and a sound world was called broken
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
 - [R1263](R1263-no-heir-for-an-expelled-agency.md): A second branch asks an expelled agency to name its heir
+- [R1870](R1870-a-halted-region-slows-a-start.md): A region that has long been halted makes its server's start slow
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough
 
 ## Limits
@@ -828,6 +828,7 @@ open at format 10.
 - [R722](R722-rerun-recorder-denies-gap.md): A recorder that was run again denied its gap
 - [R723](R723-custody-denies-entity-in-gap.md): `baton custody` denied an entity that had lived in a gap
 - [R724](R724-export-blames-lender.md): An export gave a borrower's commands to the lender
+- [R725](R725-full-history-slows-restart.md): With a full history, a restart halts a group for 6 to 7 s
 - [R726](R726-a-test-bounded-the-rate-of-flushes.md): A test of late recorders failed on a busy machine
 - [R727](R727-a-new-disk-knows-no-recorder.md): A server or disk that is newer than a stopped recorder does not warn of it
 - [R728](R728-a-shortened-recording-of-format-8.md): A shortened recording of format 8 is called cut short, and not damaged
