@@ -23,7 +23,7 @@ Only the last was built, so the others' costs are estimates.
 - **Small state.** Each segment already restated fences, the council's votes, the clock, stamps and proofs. The opening adds the skipped sequence numbers, which expose old disks, and the ages of the log's parts, without which frequent restarts would stop trimming.
 - **Damage.** The backlog gets the same checks as before: each flush's keyed hash, the chain of sequence numbers, and the events' CRCs. A block is not served until its segment has been checked.
   If the newest checkpoint is damaged, the start reads the backlog at once, since it needs the blocks after an older one.
-- **No false "gone".** Until the backlog is read, clients are told `CatchingUp`, and a mate's backfill gets silence instead of a refusal, since it remembers refusals. Nothing is trimmed, compacted or backfilled.
+- **No false "gone".** Until the backlog is read, clients are told `CatchingUp`, and a mate's backfill gets silence instead of a refusal, since it remembers refusals. Nothing is trimmed or compacted, and nothing below the oldest indexed block is backfilled.
   The server says `restoring` until the ticks that it owes are indexed.
 - **A disowned past.** The backlog is indexed newest first, so a `Disowned` record is met before the blocks that it disowns, and a block that was logged twice keeps its later place.
 - **Crashes.** The backlog writes nothing but notes of damage. The opening is an entry of an ordinary flush.
@@ -34,11 +34,14 @@ Only the last was built, so the others' costs are estimates.
 
 RESULT
 
+**A wrong guess** was that all backfilling could wait for the backlog. `the_last_ticks_are_kept_though_every_holder_in_turn_jumps_to_a_checkpoint_during_a_change` failed: a server that has been away
+must fetch what it missed before its mates trim it. Only the gap that the backlog itself may fill now waits.
+
 ## What remains
 
 - A start still loads each region's checkpoint and executes up to a minute of blocks again, and beside a silent mate it waits 0.8 s before it votes. Neither grows with the history.
 - [R1870](bugs/R1870-a-halted-region-slows-a-start.md): a region that is halted beside running ones holds the first segment back.
-- The backlog is read at one segment a heartbeat at most, about 80 MB a second. A real gap is not backfilled until it is done.
+- The backlog is read at one segment a heartbeat at most, about 80 MB a second.
 - A start just after a seat was given or taken may read everything, until that region has a checkpoint with a block after it.
 
 ## Tests that changed

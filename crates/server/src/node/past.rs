@@ -96,7 +96,7 @@ impl Past {
 /// A mate gives up a block that enough of us say we lack. So we keep silent while it may be in our backlog.
 fn answer(services: &mut Services, (region, to): (RegionId, ServerId), message: Message) {
     let is_refusal = matches!(&message, Message::Past(blocks) if blocks.is_empty());
-    if !(is_refusal && services.store.history().is_partial) {
+    if !(is_refusal && services.store.history().is_partial(region)) {
         services.sender.add([to], Envelope { region, message });
     }
 }

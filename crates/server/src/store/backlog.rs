@@ -2,7 +2,7 @@
 //!
 //! A job reads one segment at a time, the newest first, since that is the likeliest to be asked for.
 //! Only their blocks are taken: the [opening](super::opening) has restated all else. Until the last is
-//! read, nothing is trimmed or backfilled, and nobody is told that a tick is gone.
+//! read, nothing is trimmed, and nobody is told that a tick is gone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -151,6 +151,10 @@ impl Backlog {
 
     pub fn is_empty(&self) -> bool {
         self.unread.is_empty() && self.found.is_empty()
+    }
+
+    pub fn may_hold(&self, region: RegionId) -> bool {
+        !self.is_empty() && self.regions.contains(&region)
     }
 
     pub fn has_found_more(&self) -> bool {

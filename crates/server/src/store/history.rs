@@ -11,6 +11,7 @@ use baton_protocol::*;
 use bytes::Bytes;
 
 use super::{
+    backlog::Backlog,
     blocks::Blocks,
     checkpoints::{Checkpoints, region::Vouched},
     log::Log,
@@ -31,13 +32,17 @@ pub(crate) struct HistoryReader<'a> {
     pub(super) checkpoints: &'a Checkpoints,
     pub(super) retention: &'a Retention,
     pub(super) clock: &'a StoredClock,
-    /// Whether the disk may have older blocks than these, which are not indexed yet.
-    pub is_partial: bool,
+    pub(super) backlog: &'a Backlog,
 }
 
 impl<'a> HistoryReader<'a> {
     pub(super) fn holdings(self, region: RegionId) -> Option<Holdings<'a>> {
         Holdings::of(self.blocks, self.checkpoints, region)
+    }
+
+    /// Whether the disk may have older blocks of the region, which are not indexed yet.
+    pub fn is_partial(self, region: RegionId) -> bool {
+        self.backlog.may_hold(region)
     }
 
     /// A running total of the bytes read back, with an overhead for each read. It is used to charge
@@ -59,7 +64,7 @@ impl<'a> HistoryReader<'a> {
         let stored = self.holdings(region).ok_or(Unavailable::NotHosted)?;
         let found = stored.checkpoints.sound().find(|vouched| vouched.id.tick <= at_most);
         // Genesis is vouched for at once, and later ones only as their blocks are indexed.
-        let found = found.filter(|it| !self.is_partial || it.proof.is_some());
+        let found = found.filter(|it| !self.is_partial(region) || it.proof.is_some());
         let oldest = || stored.checkpoints.sound().last().map(|oldest| oldest.id.tick);
         found.ok_or_else(|| self.excuse(region, at_most, oldest()))
     }
@@ -136,11 +141,17 @@ impl<'a> HistoryReader<'a> {
 
     /// What to backfill next: the first of the gaps with the best prospect.
     pub fn gap(self, region: RegionId) -> Option<Gap> {
-        let stored = self.holdings(region).filter(|_| !self.is_partial)?;
+        let stored = self.holdings(region)?;
+        // What lies below all that is indexed is likely to be in the backlog.
+        let lowest = stored.chain.height_at(stored.chain.oldest()).ok();
+        let may_be_here = |gap: &Gap| {
+            self.is_partial(region) && matches!(gap, Gap::Below(it) if Some(*it) <= lowest)
+        };
         let recent = stored.gaps(self.world.limits().keep_ticks);
         recent
             .chain(stored.gaps(self.ticks_wanted(region)))
             .min_by_key(|gap| self.retention.prospects(region).of(gap))
+            .filter(|gap| !may_be_here(gap))
     }
 
     pub fn gaps_after(self, region: Bound<RegionId>) -> impl Iterator<Item = (RegionId, Gap)> {
@@ -166,7 +177,7 @@ impl<'a> HistoryReader<'a> {
         let (chain, wanted) = (&self.blocks.chains()[&region], self.ticks_wanted(region));
         let first_owed = chain.first_owed(wanted);
         let oldest = match self.prospect(region, wanted) {
-            _ if self.is_partial => None,
+            _ if self.is_partial(region) => None,
             Some(Prospect::Doubtful | Prospect::Hopeless) => oldest,
             _ if tick >= first_owed => None,
             Some(Prospect::Open) => oldest.map(|oldest| oldest.min(first_owed)),

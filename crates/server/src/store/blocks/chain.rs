@@ -58,6 +58,10 @@ impl Chain {
         self.ticks.first_from(tick).map(|(last, _)| last.next())
     }
 
+    pub fn oldest(&self) -> Tick {
+        self.ticks.iter().next().map_or(Tick(0), |(_, (first, _))| *first)
+    }
+
     pub fn newest(&self) -> Tick {
         self.ticks.last().map_or(Tick(0), |(tick, _)| *tick)
     }

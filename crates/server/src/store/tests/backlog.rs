@@ -25,7 +25,7 @@ impl Rig {
     }
 
     fn is_partial(&self) -> bool {
-        self.store.history().is_partial
+        !self.store.backlog.is_empty()
     }
 
     fn index_a_segment(&mut self) {
@@ -147,6 +147,7 @@ fn until_its_backlog_is_read_a_server_trims_nothing_fetches_nothing_and_calls_no
     let mut rig = with_history().restarted();
     let (segments, tick) = (rig.files("log-"), Tick(8 * STEP_TICKS));
     rig.store.keep_history(0);
+    assert!(rig.store.history().gap(WEST).is_none());
     rig.run(40, &BOTH);
     let history = rig.store.history();
     assert_eq!(history.block_at(WEST, tick).err(), Some(Unavailable::CatchingUp));
@@ -158,6 +159,15 @@ fn until_its_backlog_is_read_a_server_trims_nothing_fetches_nothing_and_calls_no
     rig.run(30, &BOTH);
     assert!(!rig.files("log-").contains(&segments[3]));
     assert!(rig.files("events-").len() <= rig.files("log-").len());
+}
+
+#[test]
+fn a_gap_after_the_backlog_is_filled_without_waiting_for_it() {
+    let mut rig = with_history().restarted();
+    rig.heights[0] = 72;
+    rig.run(1, &BOTH);
+    assert!(rig.is_partial());
+    assert!(matches!(rig.store.history().gap(WEST), Some(Gap::Below(Height(73)))));
 }
 
 #[test]
