@@ -32,7 +32,15 @@ Only the last was built, so the others' costs are estimates.
 
 ## The result
 
-RESULT
+Four servers, 24 regions and 100,000 entities on four cores of a busy machine, with 974 to 997 MiB each in `/dev/shm`. One mate was frozen, and server 2 was stopped and started at once.
+It was a release build without LTO. The old way is the same program with the hint switched off, on the same disk, and the two took turns.
+
+| | until it listens, s | its group waits, s |
+| --- | --- | --- |
+| reading everything | 4.75, 3.73, 4.44 | 5.64, 4.61, 5.32 |
+| **from the opening's segment** | 0.59, 0.69, 0.51 | 1.49, 1.57, 1.40 |
+
+The backlog was done about 10 s after the start. Meanwhile a watcher's longest gap between ticks was 0.06 s. A real disk with a cold cache was not timed, and nor was a larger history.
 
 **A wrong guess** was that all backfilling could wait for the backlog. `the_last_ticks_are_kept_though_every_holder_in_turn_jumps_to_a_checkpoint_during_a_change` failed: a server that has been away
 must fetch what it missed before its mates trim it. Only the gap that the backlog itself may fill now waits.
