@@ -177,10 +177,10 @@ fn the_first_proof_against_a_liar_is_passed_to_every_contact_and_later_ones_are_
 
 /// A mate remembers a refusal, and would give the blocks up.
 #[test]
-fn a_server_that_has_just_started_refuses_no_block_that_it_has_yet_to_index() {
+fn a_server_that_has_just_started_refuses_no_block_until_it_has_read_its_whole_log() {
     let mut cluster = Cluster::new();
     cluster.run_ms(10_000);
-    let request = Message::FetchPast { below: cluster.status().height.minus(90) };
+    let request = Message::FetchPast { below: Height(5) };
     let answer = |cluster: &mut Cluster| {
         cluster.tell(MATE, HOME, request.clone()).into_iter().find_map(|it| match it {
             Message::Past(blocks) => Some(blocks.len()),
@@ -189,7 +189,6 @@ fn a_server_that_has_just_started_refuses_no_block_that_it_has_yet_to_index() {
     };
     cluster.restart();
     assert_eq!(answer(&mut cluster), None);
-    assert!(cluster.me().node.lacks_history(HOME));
     cluster.run_ms(5_000);
-    assert!(answer(&mut cluster) > Some(0) && !cluster.me().node.lacks_history(HOME));
+    assert_eq!(answer(&mut cluster), Some(0));
 }
