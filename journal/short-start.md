@@ -40,6 +40,7 @@ It was a release build without LTO. The old way is the same program with the hin
 | reading everything | 4.75, 3.73, 4.44 | 5.64, 4.61, 5.32 |
 | **from the opening's segment** | 0.59, 0.69, 0.51 | 1.49, 1.57, 1.40 |
 
+The healing script for a large history, stopped at 308 MiB, gave waits of 1.4 to 1.6 s in eight restarts.
 The backlog was done about 10 s after the start. Meanwhile a watcher's longest gap between ticks was 0.06 s. A real disk with a cold cache was not timed, and nor was a larger history.
 
 **A wrong guess** was that all backfilling could wait for the backlog. `the_last_ticks_are_kept_though_every_holder_in_turn_jumps_to_a_checkpoint_during_a_change` failed: a server that has been away
@@ -60,4 +61,5 @@ So a start reads up to 16 MiB further for them (`Store::index_owed`). That is al
 - The store's test rig now starts as a server does, and then reads its backlog. So every older test of damage, crashes and trimming runs against the short start.
 - `a_start_does_not_wait_for_history_that_only_the_budget_keeps` was expected to fail. It passes, and also requires that the unreadable segment stops the server later.
 - `running_regions_are_never_copied_and_a_halted_one_once_in_a_while` took more than 200 unflushed bytes for a copy, which an opening exceeds. It now asks the segments whether anything at all was copied.
+- The tests of whole servers keep no history beyond `keep_ticks`, so their starts leave little or no backlog. One new test restores old files to have one.
 - Two planted bugs follow lines that were reworded, and `lab/planted/starts.toml` has seven new ones.

@@ -177,9 +177,15 @@ fn the_first_proof_against_a_liar_is_passed_to_every_contact_and_later_ones_are_
 
 /// A mate remembers a refusal, and would give the blocks up.
 #[test]
-fn a_server_that_has_just_started_refuses_no_block_until_it_has_read_its_whole_log() {
+fn a_server_that_has_just_started_refuses_no_block_that_it_has_yet_to_index() {
     let mut cluster = Cluster::new();
-    cluster.run_ms(10_000);
+    // Its old files stay, as they would with a budget for history.
+    let mut files = cluster.disk.files().clone();
+    for _ in 0..100 {
+        cluster.run_ms(100);
+        files.extend(cluster.disk.files().clone());
+    }
+    *cluster.disk.files() = files;
     let request = Message::FetchPast { below: Height(5) };
     let answer = |cluster: &mut Cluster| {
         cluster.tell(MATE, HOME, request.clone()).into_iter().find_map(|it| match it {
@@ -189,6 +195,6 @@ fn a_server_that_has_just_started_refuses_no_block_until_it_has_read_its_whole_l
     };
     cluster.restart();
     assert_eq!(answer(&mut cluster), None);
-    cluster.run_ms(5_000);
-    assert_eq!(answer(&mut cluster), Some(0));
+    cluster.run_ms(20_000);
+    assert!(answer(&mut cluster).is_some());
 }
