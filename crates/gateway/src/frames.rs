@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// All maps are brought up to date together, this often.
-const FRAME: Duration = Duration::from_millis(250);
+pub const FRAME: Duration = Duration::from_millis(250);
 /// A region is slow if it takes longer to answer. A map has time left to ask for the next frame.
 const PROMPT: Duration = Duration::from_millis(200);
 /// It is then taken to be slow for this long.

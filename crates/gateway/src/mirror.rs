@@ -28,7 +28,7 @@ mod view;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 
@@ -43,7 +43,10 @@ pub use retention::Retention;
 pub use sheet::Ledger;
 pub use source::{Blocks, CHECKPOINT_TIME, Source};
 pub use thinning::Thinning;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    runtime::Handle,
+    time::{Instant, sleep},
+};
 pub use view::View;
 
 use crate::{
@@ -63,6 +66,7 @@ pub struct Mirror {
     regions: Mutex<BTreeMap<RegionId, Vec<Entry>>>,
     headroom: Arc<Headroom>,
     retention: Retention,
+    threads: OnceLock<Handle>,
 }
 
 enum Opened {
@@ -106,7 +110,14 @@ impl Mirror {
     }
 
     pub fn retaining(source: Arc<dyn Source>, retention: Retention) -> Arc<Self> {
-        Arc::new(Self { source, regions: Mutex::default(), headroom: Arc::default(), retention })
+        let (regions, headroom, threads) = Default::default();
+        Arc::new(Self { source, regions, headroom, retention, threads })
+    }
+
+    /// Has feeds run there, and not on their first readers' threads. A large mirror always has blocks waiting,
+    /// and a feed holds up its thread while its sheet is being read.
+    pub fn run_on(&self, threads: Handle) {
+        self.threads.get_or_init(|| threads);
     }
 
     /// How many regions wait for memory that the gateway does not have.
@@ -202,7 +213,9 @@ impl Mirror {
     }
 
     fn start(&self, region: RegionId, first: Tick, goal: Tick) -> Entry {
-        let feed = Feed::start(self.source.clone(), self.headroom.clone(), region, first, goal);
+        let threads = self.threads.get().cloned().unwrap_or_else(Handle::current);
+        let feed =
+            Feed::start(&threads, self.source.clone(), self.headroom.clone(), region, first, goal);
         Entry { feed: feed.into(), wanted: Instant::now() }
     }
 

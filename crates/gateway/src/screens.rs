@@ -74,6 +74,13 @@ impl Known {
         Some(Self { query, area, sample, ticks: ticks.into_iter().collect() })
     }
 
+    /// Whether the page needs no tile whole.
+    pub fn leads_to(&self, picture: &Picture, screen: &Screen) -> bool {
+        let is_held =
+            |view: &View| self.ticks.get(&view.region()).is_some_and(|it| view.recalls(*it));
+        self.query == screen.query && picture.views(&screen.filter).all(is_held)
+    }
+
     pub fn text(&self) -> String {
         BASE64.encode(encode(&(self.query, self.area, self.sample, Vec::from_iter(&self.ticks))))
     }

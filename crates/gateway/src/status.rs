@@ -11,7 +11,7 @@ use std::{
 use baton_client::{Alarms, Client, ClockError, Conviction, GroupReport, Report};
 use baton_protocol::*;
 pub use survey::Survey;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 
 use crate::{
     api::{self, Health, clock, outgoing},
@@ -26,11 +26,15 @@ const SURVEY_TIME: Duration = Duration::from_secs(1);
 const LAGGING_MS: u32 = 1_000;
 
 #[derive(Default)]
-pub struct Surveyor(Mutex<Memory>);
+pub struct Surveyor {
+    /// Its holder makes the next survey.
+    memory: Mutex<Memory>,
+    /// All who wait get it at once. If each had to take the lock, a busy gateway would serve them one by one.
+    last: watch::Sender<Option<(Instant, Arc<Survey>)>>,
+}
 
 #[derive(Default)]
 struct Memory {
-    last: Option<(Instant, Arc<Survey>)>,
     offences: Offences,
     alarms: Alarms,
 }
@@ -38,10 +42,22 @@ struct Memory {
 impl Surveyor {
     pub async fn status(&self, client: &Client) -> Result<Arc<Survey>> {
         let wanted = Instant::now();
-        let mut memory = self.0.lock().await;
-        if let Some((_, status)) = memory.last.as_ref().filter(|(at, _)| wanted < *at + FRESH) {
-            return Ok(status.clone());
-        }
+        let mut surveys = self.last.subscribe();
+        let shared = async {
+            let last =
+                surveys.wait_for(|it| it.as_ref().is_some_and(|(at, _)| wanted < *at + FRESH));
+            last.await.ok()?.clone()
+        };
+        let mut memory = tokio::select! {
+            biased;
+            Some((_, survey)) = shared => return Ok(survey),
+            memory = self.memory.lock() => memory,
+        };
+        let last = match self.last.borrow().clone() {
+            // It came between the two looks.
+            Some((at, survey)) if wanted < at + FRESH => return Ok(survey),
+            last => last.map(|(_, survey)| survey),
+        };
         let world = client.world();
         let servers = Vec::from_iter(world.edition().active_servers());
         let survey = async || (Instant::now(), client.status(&servers, SURVEY_TIME).await);
@@ -64,8 +80,7 @@ impl Surveyor {
 
         let news = memory.alarms.update(world, &reports, &unread);
         news.iter().for_each(|news| tracing::warn!("{news}"));
-        let was_behind =
-            memory.last.as_ref().is_some_and(|(_, it)| !it.status.behind_with.is_empty());
+        let was_behind = last.as_ref().is_some_and(|it| !it.status.behind_with.is_empty());
         match (was_behind, !unread.is_empty()) {
             (false, true) => tracing::warn!("this gateway is behind with what the servers send"),
             (true, false) => tracing::warn!("this gateway has caught up"),
@@ -84,8 +99,8 @@ impl Surveyor {
             unreachable: silent.map(|(server, _)| outgoing::server(world, *server)).collect(),
             evidence: memory.offences.shown(world),
         };
-        let survey = Arc::new(Survey::new(status, memory.last.as_ref().map(|(_, it)| &**it)));
-        memory.last = Some((asked, survey.clone()));
+        let survey = Arc::new(Survey::new(status, last.as_deref()));
+        self.last.send_replace(Some((asked, survey.clone())));
         Ok(survey)
     }
 }
@@ -164,6 +179,7 @@ mod tests {
     use std::net::TcpListener;
 
     use baton_protocol::testing::{Fixture, replica_status};
+    use futures_util::FutureExt;
 
     use super::*;
 
@@ -188,18 +204,31 @@ mod tests {
         };
         let (status, thawed) = tokio::join!(biased; surveyor.status(&client), freeze);
         assert_eq!(status.unwrap().status.unreachable.len(), 4);
-        assert!(surveyor.0.lock().await.last.as_ref().unwrap().0 >= thawed);
+        assert!(surveyor.last.borrow().as_ref().unwrap().0 >= thawed);
     }
 
     #[tokio::test]
     async fn a_survey_that_has_waited_for_silent_servers_serves_only_those_who_waited_with_it() {
         let ((client, _hung), surveyor) = (client_of_hung_servers(), Surveyor::default());
         // Both ask before the survey begins.
-        let held = surveyor.0.lock().await;
+        let held = surveyor.memory.lock().await;
         let (first, beside, ()) = tokio::join!(biased; surveyor.status(&client), surveyor.status(&client), async { drop(held) });
         let later = surveyor.status(&client).await.unwrap();
         assert!(!Arc::ptr_eq(first.as_ref().unwrap(), &later));
         assert!(Arc::ptr_eq(&first.unwrap(), &beside.unwrap()));
+    }
+
+    #[tokio::test]
+    async fn a_caller_gets_its_survey_without_waiting_for_those_before_it_to_take_theirs() {
+        let ((client, _hung), surveyor) = (client_of_hung_servers(), Surveyor::default());
+        let [mut first, mut idle, mut third] = [(); 3].map(|()| Box::pin(surveyor.status(&client)));
+        let held = surveyor.memory.lock().await;
+        assert!(
+            [&mut first, &mut idle, &mut third].iter_mut().all(|it| it.now_or_never().is_none())
+        );
+        drop(held);
+        let first = first.await.unwrap();
+        assert!(Arc::ptr_eq(&first, &third.now_or_never().unwrap().unwrap()));
     }
 
     fn says(tick: u32, leader: u8, entities: u64, held: u64) -> Option<Report> {

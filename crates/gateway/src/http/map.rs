@@ -5,13 +5,14 @@ use std::time::Duration;
 use axum::{
     body::Bytes,
     extract::State,
-    http::header::CONTENT_TYPE,
-    response::{IntoResponse, Response},
+    http::{HeaderMap, header::CONTENT_TYPE},
+    response::Response,
     routing::{MethodRouter, get},
 };
 use baton_client::Present;
 use baton_protocol::{Phase, Rect, RegionId, Tick, Velocity};
 use serde_json::{Value, json};
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
 use super::{JSON, response::to_json};
 use crate::{
@@ -23,10 +24,11 @@ use crate::{
     density::{Count, Density, Grid},
     error::{Error, Result},
     filter::Filter,
-    frames::VIEW_PATIENCE,
+    frames::{FRAME, VIEW_PATIENCE},
     gateway::{Origin, Shared},
     mirror::Picture,
     params::Params,
+    prepared::{Encoding, Prepared},
     question::Question,
     screens::{Changes, Known},
     seen::Seen,
@@ -80,6 +82,20 @@ impl Sight {
             }
             None => (gateway.as_it_stands(filter, now).await, &filter.regions),
         };
+        Self::marked(gateway, picture, (filter, unheard), now)
+    }
+
+    /// The same regions, as far on as all that kept up have got since. What was stale stays so.
+    fn moved_on(self, gateway: &Gateway, filter: &Filter, now: &Beat) -> Self {
+        Self::marked(gateway, self.picture.moved_on(now.time.tick), (filter, &self.stale), now)
+    }
+
+    fn marked(
+        gateway: &Gateway,
+        picture: Picture,
+        (filter, unheard): (&Filter, &[RegionId]),
+        now: &Beat,
+    ) -> Self {
         let (stale, loading) = picture
             .stale(&filter.regions, unheard)
             .into_iter()
@@ -144,20 +160,21 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
     };
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
     let sight = Sight::of(&gateway, &filter, &vantage).await?;
-    draw(&gateway, BINARY, move || packed(&sight, &filter, limit, by_commander)).await
+    let turn = gateway.whole_drawings.take(1, gateway.timeout).await?;
+    Ok(draw(turn, (BINARY, Encoding::Plain), move || packed(&sight, &filter, limit, by_commander))
+        .await)
 }
 
 async fn draw(
-    gateway: &Gateway,
-    content_type: &'static str,
+    turn: OwnedSemaphorePermit,
+    (content_type, encoding): (&'static str, Encoding),
     work: impl FnOnce() -> Vec<u8> + Send + 'static,
-) -> Result<Response> {
-    let turn = gateway.drawings.take(1, gateway.timeout).await?;
-    let bytes = blocking(move || {
+) -> Response {
+    let drawing = blocking(move || {
         let _turn = turn;
-        work()
+        Prepared::new(work(), encoding).ending_in("", content_type)
     });
-    Ok(([(CONTENT_TYPE, content_type)], bytes.await).into_response())
+    drawing.await
 }
 
 /// Encodes the entities in view as binary columns. The widest come first, so that each is aligned.
@@ -191,7 +208,11 @@ fn packed(sight: &Sight, filter: &Filter, limit: usize, by_commander: bool) -> V
 }
 
 /// The map's own way of getting the same: a line of JSON, and then the parts that `screens` makes.
-pub async fn view_changes(State(gateway): Shared, mut params: Params) -> Result<Response> {
+pub async fn view_changes(
+    State(gateway): Shared,
+    headers: HeaderMap,
+    mut params: Params,
+) -> Result<Response> {
     let given = params.filter()?;
     let filter = Filter::new(gateway.world(), given.clone())?;
     let limit = params.count("limit", VIEW_LIMIT_MAX)?.unwrap_or(VIEW_LIMIT_DEFAULT) as usize;
@@ -199,7 +220,7 @@ pub async fn view_changes(State(gateway): Shared, mut params: Params) -> Result<
     let known = Known::parse(&params.text("known")?);
     params.finish()?;
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
-    let sight = match &gateway.origin {
+    let mut sight = match &gateway.origin {
         Origin::Live(live) => {
             let (present, now) = &*live.frames.next(&filter.regions).await;
             Sight::live(&gateway, &filter, present.as_ref().ok(), now).await
@@ -207,6 +228,16 @@ pub async fn view_changes(State(gateway): Shared, mut params: Params) -> Result<
         Origin::Replay(_) => Sight::of(&gateway, &filter, &vantage).await?,
     };
     let (mut screen, owner) = (gateway.screens.screen(given, filter, limit), gateway.clone());
+    let goes_on = known.as_ref().is_some_and(|it| it.leads_to(&sight.picture, &screen));
+    let (queue, queued) =
+        (if goes_on { &gateway.drawings } else { &gateway.whole_drawings }, Instant::now());
+    let turn = queue.take(1, gateway.timeout).await?;
+    // A page that got an old picture would be too late for its changes, and need a whole one again.
+    if let Origin::Live(live) = &gateway.origin
+        && queued.elapsed() > FRAME
+    {
+        sight = sight.moved_on(&gateway, &screen.filter, &live.client.beat());
+    }
     screen.stands_still = sight.speed == 0.0;
     let work = move || {
         let Changes { known, passed, parts } =
@@ -225,10 +256,14 @@ pub async fn view_changes(State(gateway): Shared, mut params: Params) -> Result<
         });
         [format!("{head}\n").into_bytes(), parts].concat()
     };
-    draw(&gateway, BINARY, work).await
+    Ok(draw(turn, (BINARY, Encoding::wanted(&headers)), work).await)
 }
 
-pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Response> {
+pub async fn density(
+    State(gateway): Shared,
+    headers: HeaderMap,
+    mut params: Params,
+) -> Result<Response> {
     let given = params.filter()?.unwrap_or_default();
     if !given.agencies.is_empty() {
         return Err(Error::invalid("agency: density is of all agencies together: leave it out"));
@@ -261,7 +296,8 @@ pub async fn density(State(gateway): Shared, mut params: Params) -> Result<Respo
         let density = Density::new(&world, &filter, grid, &counts);
         to_json(&density.filled(filter.kinds, grid, &squares)).into_bytes()
     };
-    draw(&gateway, JSON, work).await
+    let turn = gateway.densities.take(1, gateway.timeout).await?;
+    Ok(draw(turn, (JSON, Encoding::wanted(&headers)), work).await)
 }
 
 fn grid(params: &mut Params, area: Rect) -> Result<Grid> {

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use baton_client::{Error, VerifiedBlock};
 use baton_protocol::{Event, Holding, RegionId, Tick};
 use tokio::{
-    sync::watch,
+    runtime::Handle,
+    sync::{Semaphore, watch},
     task::{AbortHandle, yield_now},
     time::{Instant, sleep, timeout},
 };
@@ -16,7 +17,7 @@ use super::{
     source::Source,
     view::View,
 };
-use crate::{headroom::Headroom, work::heavy};
+use crate::{headroom::Headroom, work::blocking_among};
 
 /// Readers whose ticks are this close share a feed.
 pub(super) const MARGIN_TICKS: u32 = 40;
@@ -24,6 +25,9 @@ pub(super) const MARGIN_TICKS: u32 = 40;
 const LOAD_PATIENCE: Duration = Duration::from_secs(2);
 /// A load of the present waits this long before it says that it has failed, since it is then tried again.
 const RETRY: Duration = Duration::from_millis(500);
+
+/// Loads have threads of their own, so that no answer waits in line behind a whole world's.
+static LOADERS: Semaphore = Semaphore::const_new(8);
 
 /// Its task ends when it is dropped.
 pub struct Feed {
@@ -60,6 +64,7 @@ struct Loaded {
 impl Feed {
     /// Loads the region as of `first`, and goes on to `goal`. With [`Tick::NEVER`] it follows the present.
     pub(super) fn start(
+        threads: &Handle,
         source: Arc<dyn Source>,
         headroom: Arc<Headroom>,
         region: RegionId,
@@ -69,7 +74,7 @@ impl Feed {
         let (demand, demanded) = watch::channel(Demand { reading: goal, goal });
         let (told, state) = watch::channel(State::default());
         let feeder = Feeder { source, headroom, region, first, demand: demanded, state: told };
-        let (task, follows) = (tokio::spawn(feeder.run()).abort_handle(), goal == Tick::NEVER);
+        let (task, follows) = (threads.spawn(feeder.run()).abort_handle(), goal == Tick::NEVER);
         Self { region, first, began: Instant::now(), follows, demand, state, task }
     }
 
@@ -236,7 +241,7 @@ impl Feeder {
             };
         };
         let world = self.source.world().clone();
-        let mut ledger = heavy(move || Ledger::new(&world, checkpoint)).await;
+        let mut ledger = blocking_among(&LOADERS, move || Ledger::new(&world, checkpoint)).await;
         let mut blocks = Reading::new(self.source.clone(), self.region, ledger.tick().next());
         // Nobody will read the ticks before this one, so they are applied with no index and no pages.
         let (unread, mut last, mut is_silent) = (self.first.minus(MARGIN_TICKS), None, false);
@@ -247,7 +252,7 @@ impl Feeder {
             is_silent = last.is_none();
             yield_now().await;
         }
-        let sheet = heavy(move || SharedSheet::new(ledger)).await;
+        let sheet = blocking_among(&LOADERS, move || SharedSheet::new(ledger)).await;
         last.iter().try_for_each(|block| sheet.write().apply(block))?;
         while !is_silent
             && *sheet.read().pages.ticks().end() < self.first

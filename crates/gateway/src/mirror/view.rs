@@ -50,6 +50,21 @@ impl View {
         self.reckoning.tick
     }
 
+    /// The newest tick that its sheet has by now.
+    pub(super) fn newest(&self) -> Tick {
+        *self.sheet.read().pages.ticks().end()
+    }
+
+    /// Its sheet at a tick that is no earlier, or at its newest.
+    pub(super) fn moved_on(&self, tick: Tick) -> Self {
+        Self::new(self.sheet.clone(), tick).expect("we hold an earlier page")
+    }
+
+    /// Whether it can tell the changes since that tick.
+    pub fn recalls(&self, known: Tick) -> bool {
+        (*self.sheet.read().pages.ticks().start()..=self.tick()).contains(&known)
+    }
+
     pub fn reckoning(&self) -> Reckoning {
         self.reckoning
     }

@@ -1,11 +1,13 @@
-//! One status, encoded once for all who ask, whole or as its changes since an earlier one.
+//! One status, and its changes since an earlier one.
 //!
 //! Every region's tick, lag and count of entities change all the time. They are no news, so a reader
 //! gets them only for the regions that it names, and as totals.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+};
 
-use axum::body::Bytes;
 use serde_json::json;
 
 use crate::api;
@@ -14,10 +16,9 @@ pub struct Survey {
     pub status: Arc<api::Status>,
     /// The number of this run's first survey, and its own. The first is random.
     first: u64,
-    number: u64,
+    pub number: u64,
     /// By region, the number of the last survey that had news of it.
     news_in: Vec<u64>,
-    whole: OnceLock<Bytes>,
     /// The JSON of all but the regions, which ends where their list begins, and of each region.
     parts: OnceLock<(String, Vec<String>)>,
 }
@@ -41,24 +42,30 @@ impl Survey {
             let last = last.filter(|it| gist(&it.status.regions[place]) == gist(region));
             last.map_or(number, |it| it.news_in[place])
         });
-        let (news_in, (whole, parts)) = (news_in.collect(), Default::default());
-        Self { status: status.into(), first, number, news_in, whole, parts }
+        let news_in = news_in.collect();
+        Self { status: status.into(), first, number, news_in, parts: OnceLock::new() }
     }
 
-    pub fn whole(&self) -> Bytes {
-        self.whole.get_or_init(|| to_json(&*self.status).into()).clone()
-    }
-
-    /// With the regions that are `wanted`, and those with news since the survey `known`. If that is not
+    /// The beginning of the JSON, with the regions that have news since the survey `known`. If that is not
     /// one of this run's, all have news.
-    pub fn changes(&self, known: u64, mut wanted: Vec<u32>) -> String {
-        let known = if (self.first..=self.number).contains(&known) { known } else { 0 };
-        wanted.sort_unstable();
+    pub fn news(&self, known: u64) -> String {
         let (head, regions) = self.parts.get_or_init(|| self.encode_parts());
-        let listed = regions.iter().zip(&self.news_in).zip(0..).filter_map(|((json, news), id)| {
-            (*news > known || wanted.binary_search(&id).is_ok()).then_some(json.as_str())
-        });
-        [head, &Vec::from_iter(listed).join(","), "]}"].concat()
+        let listed = regions.iter().enumerate().filter(|(place, _)| self.has_news(*place, known));
+        head.clone() + &Vec::from_iter(listed.map(|(_, json)| json.as_str())).join(",")
+    }
+
+    /// What follows that, for a reader who also wants these regions.
+    pub fn rest(&self, known: u64, wanted: Vec<u32>) -> String {
+        let (_, regions) = self.parts.get_or_init(|| self.encode_parts());
+        let wanted = BTreeSet::from_iter(wanted.into_iter().map(|region| region as usize));
+        let others = wanted.range(..regions.len()).filter(|it| !self.has_news(**it, known));
+        let gap = (0..regions.len()).any(|it| self.has_news(it, known)).then_some("");
+        let listed = gap.into_iter().chain(others.map(|place| regions[*place].as_str()));
+        Vec::from_iter(listed).join(",") + "]}"
+    }
+
+    fn has_news(&self, place: usize, known: u64) -> bool {
+        !(self.first..=self.number).contains(&known) || self.news_in[place] > known
     }
 
     fn encode_parts(&self) -> (String, Vec<String>) {
@@ -95,8 +102,12 @@ mod tests {
         api::Status { regions, ..Default::default() }
     }
 
+    fn changes(survey: &Survey, known: u64, wanted: &[u32]) -> Value {
+        serde_json::from_str(&(survey.news(known) + &survey.rest(known, wanted.into()))).unwrap()
+    }
+
     fn listed(survey: &Survey, known: u64, wanted: &[u32]) -> Value {
-        let told: Value = serde_json::from_str(&survey.changes(known, wanted.into())).unwrap();
+        let told = changes(survey, known, wanted);
         assert_eq!(told["known"], survey.number);
         told["regions"].as_array().unwrap().iter().map(|it| it["region"].clone()).collect()
     }
@@ -113,7 +124,8 @@ mod tests {
         for of_another_run in [0, first.number - 1, fourth.number + 1] {
             assert_eq!(listed(&fourth, of_another_run, &[]), json!([0, 1, 2, 3]));
         }
-        let told: Value = serde_json::from_str(&fourth.changes(fourth.number, vec![])).unwrap();
+        assert_eq!(listed(&fourth, first.number, &[3, 2, 3, 9]), json!([0, 2, 3]));
+        let told = changes(&fourth, fourth.number, &[]);
         assert_eq!(told["totals"], json!({"entities": 5_013, "worst_lag_ms": 7}));
     }
 }

@@ -145,3 +145,18 @@ async fn a_halted_region_does_not_hold_an_entity_that_its_neighbour_has_accepted
     }
     assert!(accepted > 0, "none was crossing");
 }
+
+/// The reader's runtime has one thread, which never gets round to another task.
+#[test]
+fn a_mirror_with_threads_of_its_own_needs_none_of_its_readers() {
+    let history = Arc::new(play(&mut Dice::seed_from_u64(0)));
+    let readers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let (own, _inside) = (tokio::runtime::Runtime::new().unwrap(), readers.enter());
+    let mirror = Mirror::new(Playback::new(&history, |_, _| 0));
+    mirror.run_on(own.handle().clone());
+    let feed = mirror.follow(RegionId(0), Tick(0));
+    own.block_on(async {
+        tokio::time::timeout(Duration::from_secs(60), feed.reach(Tick(TICKS))).await
+    })
+    .unwrap();
+}

@@ -83,6 +83,34 @@ fn with_stalls(history: &History, dice: &mut Dice, mut check: impl FnMut(&Pictur
 }
 
 #[test]
+fn a_page_that_has_waited_long_for_a_whole_picture_needs_only_changes_next() {
+    let history =
+        play_in(crowd_of(EACH, Quotas::LIFTED.motion_bytes_per_s), &mut Dice::seed_from_u64(1));
+    let (world, screens) = (&history.fixture.world, Screens::new());
+    let sheets = Vec::from_iter(world.region_ids().map(|it| history.sheet(it)));
+    // The first region is a tick late, and the second has stopped.
+    let play_to = |tick: u32| {
+        for (region, sheet) in sheets.iter().enumerate().filter(|(region, _)| *region != 1) {
+            let blocks = history.blocks[region].iter().take(tick as usize + region.min(1));
+            blocks.for_each(|block| sheet.write().apply(block).unwrap());
+            sheet.write().forget(Tick(tick).minus(10)..Tick(tick).minus(10), 0);
+        }
+        let views = sheets.iter().map(|sheet| View::new(sheet.clone(), Tick(tick)).unwrap());
+        Picture::new(Tick(tick), Tick(0), views)
+    };
+    let (mut early, mut viewer, first) = (Viewer::new(world), Viewer::new(world), play_to(5));
+    early.ask(&screens, &first, 1_000);
+    let truth = drawn(&play_to(50).entities(&viewer.filter, 1_000).0);
+    assert_eq!([3, 40, 99].map(|now| first.moved_on(Tick(now)).tick().0), [5, 40, 50]);
+    assert_eq!(viewer.ask(&screens, &first.moved_on(Tick(99)), 1_000), (truth, false));
+    drop(first);
+
+    let (next, screen) = (play_to(55), screens.screen(None, viewer.filter.clone(), 1_000));
+    let goes_on = |it: &Viewer| Known::parse(&it.known).unwrap().leads_to(&next, &screen);
+    assert_eq!([&early, &viewer].map(goes_on), [false, true]);
+}
+
+#[test]
 fn a_page_that_is_sent_changes_draws_what_a_whole_view_has() {
     for seed in 0..12 {
         let dice = &mut Dice::seed_from_u64(seed);
