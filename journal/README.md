@@ -115,6 +115,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [injects-and-loads](injects-and-loads.md): signed loads go into genesis, and an inject is written down before it is sent.
 - [map](map.md): the live map polls for what is on the screen, and shows density when that is too much.
 - [tiles](tiles.md): a map holds entities' legs and is sent their changes, which are made once for all pages from the mirror's last ticks.
+- [many-pages](many-pages.md): why 500 map pages waited ten seconds at full size, and the queues and threads that now keep them apart.
 
 ## Testing
 

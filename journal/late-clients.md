@@ -57,3 +57,14 @@ So the next step is a thread that unpacks and verifies summaries for it. That wa
 - **A judge of each reader's lag in the simulator.** It judges only what all clients have between them, and only once all has healed. It has no fault that makes one replica slow.
 
 No test changed.
+
+## A second reading
+
+No wrong answer was found.
+
+- **`Unissued` only chooses where a command goes first.** The answer is the birth region's, in a certified block. If replicas lag or lie, that answer is `NotHere`, and the next search asks the world.
+  A find and a report never hear it. A reserved id has been issued, and a branch keeps each region's next serial.
+- **A liar and one replica that lags can keep a command at a birth region that the client cannot reach.** They could already, by saying that the entity is still live there.
+- **A batch of certificates only fills the cache,** with stamps that all passed, under weights that are a hash of them all. Each block is then checked as before.
+- **Runs.** The server's 13 tests of requests and 60 new seeds of five kinds passed. Twelve servers took 4,460 commands a second, a twentieth of them bad, through a halt of 12 s and a power cut of 10 s, on four busy cores. All 178,480 were answered, and the audit held.
+- **Not tried:** a restart of a server with 250 clients, and an outage long enough to set the clock back while a client is late.

@@ -1,0 +1,51 @@
+# Five hundred pages on the whole exercise
+
+## The problem
+
+At full size a gateway with 500 map pages took 5.2 of its 8 cores and 8.4 GB, and refused 1,435 requests. The servers were 0.2 to 0.7 s late.
+No route is a long poll. The benchmark asks as the map does, one request of each kind at a time, so a page that waits does not ask again.
+
+| route | median wait | what it was |
+| --- | --- | --- |
+| `/v1/world` | 315 ms | An answer of 304, which takes no work. So this is how long any task waited for a thread. Those threads also applied every block of about 1,400 regions, *est.*, and a feed holds its thread while its sheet is drawn. |
+| `/v1/status/changes` | 56 s | Each caller took a lock just to be given the last survey. 500 callers, each woken 0.1 s after the one before, make 50 s. |
+| `/v1/view/changes` | 13.7 s | Views and densities shared eight turns, and 40 were served a second. A view's picture was taken before its wait, and a region keeps about 5 s of changes. So each answer was too old to go on from, the next was whole, and that kept the queue long. |
+| `/v1/density` | 10.7 s | The same queue, whose timeout is 10 s. |
+| `/v1/shapes.geojson` | 2.5 s | It was shared already. But it is several steps, each of which waited for a thread, and one queued with the loads of regions. |
+
+These causes come from reading the code beside the run's counts. No profile was taken at full size.
+
+## What changed
+
+- **The mirror's feeds have a runtime of their own,** and its loads their own threads. A watch is now woken from another runtime, which was not timed.
+- **Changes, whole views and densities have a queue each.** The last two get half of the cores each.
+- **A view that has waited moves on** to the newest tick that its regions have, so its page can go on with changes.
+- **All who wait for a survey get it at once.**
+- **The world's description, a status and its news are encoded and compressed once.** A group's change of leader is news of its 20 regions, and the run had 120 a second.
+  The regions that a page names follow as further blocks of the same gzip stream. Views and densities are compressed within their turns.
+
+## Figures
+
+From `lab.readers.whole --parts pages`, with 500 pages for 20 s on a gateway that was given too few cores. The loading time was cut to 20 s.
+Each row is one run on a busy machine. Both gateways are from before densities kept their sums, and the changes were not timed apart. Waits are the median and the p99, in ms.
+
+| regions, entities, cores | | views | densities | statuses | shapes | views answered | stale | refused |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,024, 3 million, 2 | before | 788, 1,250 | 416, 713 | 998, 1,564 | 281, 690 | 10,152 | 2,914 | 0 |
+| | after | 291, 677 | 62, 177 | 6, 199 | 7, 312 | 23,457 | 167 | 0 |
+| 400, 5 million, 2 | before | 11,143, 14,963 | 8,352, 11,811 | 2,037, 6,007 | 152, 4,748 | 729 | 459 | 397 |
+| | after | 554, 10,721 | 117, 457 | 218, 882 | 38, 559 | 4,713 | 4,417 | **510** |
+
+The third row is the collapse of the full size. In that world the mirror alone needs about 1.7 of the two cores, *est.* So even afterwards it is behind, nearly every view says so, and over half of the pages still wait for their first.
+In those two runs 15 and 21 of the 26 pages that are checked against snapshots could not be. No page that was checked was wrong.
+
+## What stands in the way
+
+- **The mirror is most of the cost.** Pages that look all over the world make it follow a third of the 40 million, which is about 4.5 cores by [the earlier figure](tiles.md). Less takes servers that send tiles, or two gateways.
+- **A status still asks every server twice a second,** once for all pages, and waits up to a second for the slowest. It is promised to be at most half a second old.
+- **Pages that show a slow region share one roll call,** which lasts up to a second if any of their regions is silent.
+- **Densities of different boxes share their sums, but not their JSON.**
+
+## Tests that changed
+
+The survey's test of news now joins the two parts of an answer, and also names a region twice and one that does not exist. Two tests of the surveyor follow its fields' new names. Their assertions are the same.
