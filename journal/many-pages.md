@@ -35,9 +35,14 @@ Each row is one run on a busy machine. Both gateways are from before densities k
 | | after | 291, 677 | 62, 177 | 6, 199 | 7, 312 | 23,457 | 167 | 0 |
 | 400, 5 million, 2 | before | 11,143, 14,963 | 8,352, 11,811 | 2,037, 6,007 | 152, 4,748 | 729 | 459 | 397 |
 | | after | 554, 10,721 | 117, 457 | 218, 882 | 38, 559 | 4,713 | 4,417 | **510** |
+| 400, 5 million, 3 | after | 409, 10,589 | 46, 186 | 13, 383 | 12, 495 | 5,796 | 1,208 | **505** |
+| | after, with eight turns for whole views | 7,181, 13,789 | 120, 670 | 1,195, 3,599 | 40, 804 | 1,156 | 845 | 418 |
 
-The third row is the collapse of the full size. In that world the mirror alone needs about 1.7 of the two cores, *est.* So even afterwards it is behind, nearly every view says so, and over half of the pages still wait for their first.
-In those two runs 15 and 21 of the 26 pages that are checked against snapshots could not be. No page that was checked was wrong.
+The third row is the collapse of the full size. In that world the mirror alone needs about 1.7 of the two cores, *est.* So even afterwards it is behind, nearly every view says so, and over half of the pages still wait among the whole views.
+In those two runs 15 and 21 of the 26 pages that are checked against snapshots could not be, and on three cores 13 and 15. No page that was checked was wrong.
+
+The last row stands in for the commit "Give whole views as many turns as changes", which was reverted. That gateway started on 16 cores and was then confined to three, so it had more of every thread, and it got only 2.5 cores.
+My guess is that regions were still loading in these runs. Each that came sent its pages back among the whole views, where they lost their other tiles. A page now stays among the changes if it holds half of its tiles. **That last rule has not been timed.**
 
 ## What stands in the way
 

@@ -74,11 +74,14 @@ impl Known {
         Some(Self { query, area, sample, ticks: ticks.into_iter().collect() })
     }
 
-    /// Whether the page needs no tile whole.
+    /// Whether changes will do for half of the page's tiles or more. If it waited among whole views for the
+    /// sake of one region that has just loaded, it would lose them all.
     pub fn leads_to(&self, picture: &Picture, screen: &Screen) -> bool {
         let is_held =
             |view: &View| self.ticks.get(&view.region()).is_some_and(|it| view.recalls(*it));
-        self.query == screen.query && picture.views(&screen.filter).all(is_held)
+        let views = || picture.views(&screen.filter);
+        self.query == screen.query
+            && 2 * views().filter(|it| is_held(it)).count() >= views().count()
     }
 
     pub fn text(&self) -> String {

@@ -107,7 +107,10 @@ fn a_page_that_has_waited_long_for_a_whole_picture_needs_only_changes_next() {
 
     let (next, screen) = (play_to(55), screens.screen(None, viewer.filter.clone(), 1_000));
     let goes_on = |it: &Viewer| Known::parse(&it.known).unwrap().leads_to(&next, &screen);
-    assert_eq!([&early, &viewer].map(goes_on), [false, true]);
+    let mut panning = Viewer::new(world);
+    panning.filter.regions.pop();
+    panning.ask(&screens, &next, 1_000);
+    assert_eq!([&early, &viewer, &panning].map(goes_on), [false, true, true]);
 }
 
 #[test]
