@@ -61,3 +61,7 @@ The pacer, the clients' backlog, the packets and heavy blocks have all changed. 
 ## A fourth question
 
 With a million reports a second, 96% of them failed, since each feeder read every region. That is mended at a sixteenth of the servers. Does it hold among 800?
+
+## A fifth question
+
+What do the calm, the peak and the five minutes with reports, recorders and pages take with all of those changes, in the profile that ships?
