@@ -577,6 +577,7 @@ open at format 10.
 - [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
 - [L1462](L1462-two-liars-name-each-other-ahead.md): Two liars of seven censored for good by naming each other
 - [L1630](L1630-credit-fills-a-small-link.md): A border's credit fills a small link
+- [L1910](L1910-a-feeder-read-the-whole-world.md): A client with many new keys read the whole world, and never got them registered
 - [L1930](L1930-a-notice-without-its-seal.md): A seat that said it was late could get a notice without its seal
 - [L1931](L1931-a-pause-made-a-chain-late.md): Blocks without ticks made a paused chain late
 - [L1940](L1940-a-crowd-of-clients-never-got-its-links.md): Many clients that dialled one server at once never got their links

@@ -31,7 +31,7 @@ pub struct Options {
     /// The most entities whose whereabouts are remembered.
     pub places_max: usize,
     /// In a world with more regions than this, a key's home is read only until it has answered, and so many
-    /// homes at a time.
+    /// homes at a time. So are the regions of reported entities, once twice as many are being read.
     pub visits_max: usize,
     // Preferring near or trusted servers can keep a client's reading off the links between
     // agencies. That gain was not measured. There are none by default because only the caller knows

@@ -304,8 +304,10 @@ impl Reporter {
         block: &Receipt,
         commander: &Commander,
     ) {
+        let is_wide = self.visits.are_needed(&self.world);
         let Self { world, tracks, batches, searches, retirements, sweeps, .. } = self;
-        let on = &mut Occasion { tick, block, world, retirements, commander, batches, sweeps };
+        let on =
+            &mut Occasion { tick, is_wide, block, world, retirements, commander, batches, sweeps };
         let mut replies = replies.into_iter().peekable();
         for (row, &SentRow { slot, lead, errand }) in (0..).zip(rows) {
             let reply = replies.next_if(|(of, _)| *of == row).map(|(_, reply)| reply);
@@ -428,24 +430,28 @@ impl Reporter {
                 && !(is_recent && out.commander.is_held(**id))
         });
         let busy = BTreeSet::from_iter(waiting.map(|(id, flight)| (id.agency, flight.region)));
-        let (mut open, mut homes) = (Vec::new(), Vec::new());
+        let (mut open, mut to_visit) = (Vec::new(), Vec::new());
+        let mut room = self.visits.room_to_stay(out.commander.regions_read());
         for (lane, is_afield) in self.tracks.lanes().filter(|(lane, _)| !busy.contains(lane)) {
-            if is_afield || !self.visits.are_needed(&self.world) {
+            if !self.visits.are_needed(&self.world) {
                 open.push((lane, false));
             } else if out.commander.is_reading(lane.1) {
-                open.push((lane, true));
+                open.push((lane, !is_afield));
+            } else if is_afield && room > 0 {
+                room -= 1;
+                open.push((lane, false));
             } else {
-                homes.push(lane);
+                to_visit.push(lane);
             }
         }
-        // A home that has stalled brings no blocks, and must not keep the others waiting.
+        // A region that has stalled brings no blocks, and must not keep the others waiting.
         let under_way = self.flights.iter().filter(|(id, it)| {
             it.is_visit
                 && !out.commander.is_reading(it.region)
                 && (out.is_behind || out.commander.stalled_for(out.now, **id).is_none())
         });
         let under_way = under_way.map(|(_, flight)| flight.region).collect();
-        let admitted = self.visits.admit(homes, &under_way, &self.world);
+        let admitted = self.visits.admit(to_visit, &under_way, &self.world);
         open.extend(admitted.into_iter().map(|lane| (lane, true)));
         open
     }

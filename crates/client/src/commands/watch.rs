@@ -58,6 +58,10 @@ impl RegionWatch {
         self.played.max(self.vouched)
     }
 
+    fn is_kept(&self) -> bool {
+        self.until > Some(self.read)
+    }
+
     fn stop_if_done(&mut self, region: RegionId, feeds: &mut Feeds) {
         if self.visits == 0 && self.until.take_if(|until| *until <= self.read).is_some() {
             feeds.remove(region, Owner::Commands);
@@ -138,7 +142,7 @@ impl RegionWatches {
     pub fn keep(&mut self, region: RegionId, after: Tick, present: Present, feeds: &mut Feeds) {
         self.open(region, after, present, feeds);
         let watch = &mut self.0[region.index()];
-        if watch.until <= Some(watch.read) {
+        if !watch.is_kept() {
             feeds.hurry(region, true);
         }
         let newest = watch.read.max(watch.played);
@@ -147,8 +151,11 @@ impl RegionWatches {
 
     /// Whether the region is being read for more than visits.
     pub fn is_kept(&self, region: RegionId) -> bool {
-        let watch = &self.0[region.index()];
-        watch.until > Some(watch.read)
+        self.0[region.index()].is_kept()
+    }
+
+    pub fn count_kept(&self) -> usize {
+        self.0.iter().filter(|watch| watch.is_kept()).count()
     }
 
     pub fn begin_visit(&mut self, region: RegionId) {

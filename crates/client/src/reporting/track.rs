@@ -97,6 +97,8 @@ struct Sent {
 /// Where and when a reply was certified, and what it bears on.
 pub(super) struct Occasion<'a> {
     pub tick: Tick,
+    /// Whether the world is so large that releases may go unread, and a search is dear.
+    pub is_wide: bool,
     pub block: &'a Receipt,
     pub world: &'a World,
     pub retirements: &'a Retirements,
@@ -126,6 +128,8 @@ pub(super) struct Track {
     seen: Tick,
     /// How many more times that region may lack it.
     tries: u8,
+    /// The last report that was applied, until the entity has been looked for where that leads.
+    followed: Option<PositionReport>,
     rebounds: Rebounds,
     /// The next step takes effect after this tick, so that no tick has two of the key's entities,
     /// even if their regions are not level.
@@ -155,6 +159,7 @@ impl Track {
             removed_until: Tick(0),
             seen: Tick(0),
             tries: 0,
+            followed: None,
             rebounds: Rebounds::default(),
             after: Tick(0),
             reached: None,
@@ -311,7 +316,7 @@ impl Track {
             self.arrives_by = tick.plus(JOURNEY_TICKS);
         }
         (self.seen, self.tries, self.heard_rumour) = (self.seen.max(tick), 0, false);
-        self.applied = report.map(|it| (it, tick));
+        (self.applied, self.followed) = (report.map(|it| (it, tick)), report);
         self.reach(rank, (lead, Some(bulletin)), on.batches);
         Next::GoOn
     }
@@ -464,6 +469,9 @@ impl Track {
                 self.expect_in(region);
                 return Next::TryAgain;
             }
+            _ if self.tries == 0 && on.is_wide && self.guess_from_report(id, on) => {
+                return Next::TryAgain;
+            }
             _ if self.tries == 0 => return Next::Seek,
             _ => {
                 self.tries -= 1;
@@ -471,6 +479,14 @@ impl Track {
             }
         }
         Next::GoOn
+    }
+
+    /// An entity that has left unseen is probably where its last report has taken it. Says whether its row
+    /// goes there, which it does once before a search.
+    fn guess_from_report(&mut self, id: EntityId, on: &Occasion) -> bool {
+        let at = self.followed.take().map(|it| it.motion_from(on.tick, on.world).from);
+        let guess = at.and_then(|at| on.world.region_at(at)).filter(|it| *it != on.block.region());
+        guess.inspect(|region| self.standing = Standing::At(id, *region)).is_some()
     }
 
     /// The reply to this bulletin shows the key's entity live.

@@ -13,6 +13,10 @@ pub const BULLETIN_PATIENCE: Duration = Duration::from_secs(5);
 /// Bulletins that wait for the blocks of this many recent ticks do not hold up those of later rows.
 pub const CERTIFIED_LAG_TICKS: u32 = 20;
 
+/// A client stays with this many regions for each that it may visit at once. By default that is 1,024, whose
+/// summaries take about half of its thread.
+pub const STAYS_PER_VISIT: usize = 2;
+
 /// However long its rows wait their turn, a batch gets no more than this on top of its timeout.
 pub const TURN_PATIENCE: Duration = Duration::from_secs(300);
 

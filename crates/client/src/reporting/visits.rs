@@ -1,14 +1,17 @@
-//! Which homes are visited next.
+//! Which regions are visited next.
 //!
-//! Homes are all over the map, and to write to a region is to read it. A client that wrote to them all at
-//! once would read the whole world, and fall behind for good. So it goes round them, a few at a time, and
-//! reads each only until that has answered. The more keys wait, the more of them share a visit.
+//! To write to a region is to read it, and keys' homes are all over the map. A client that wrote to them all
+//! at once would read the whole world, and fall behind for good. So it goes round them, a few at a time, and
+//! reads each only until that has answered. The more rows wait, the more of them share a visit.
+//!
+//! It stays with the regions that have its entities, since their releases say where those go. If they are
+//! too many, the rest are visited too.
 
 use std::collections::BTreeSet;
 
 use baton_protocol::{RegionId, World};
 
-use super::tracks::Lane;
+use super::{tracks::Lane, tuning::STAYS_PER_VISIT};
 use crate::Options;
 
 /// A region's place in the round. Siblings are together, since they share packets and certificates.
@@ -32,9 +35,14 @@ impl Visits {
         Self { at_once: options.visits_max.max(1), last, overtaken: BTreeSet::new() }
     }
 
-    /// Otherwise all homes can be read at once, like any other region.
+    /// Otherwise all regions can be read at once.
     pub fn are_needed(&self, world: &World) -> bool {
         world.regions().len() > self.at_once
+    }
+
+    /// How many more regions it may stay with, beside so many.
+    pub fn room_to_stay(&self, regions_read: usize) -> usize {
+        self.at_once.saturating_mul(STAYS_PER_VISIT).saturating_sub(regions_read)
     }
 
     /// Which of the waiting lanes may be sent their rows, while these regions are being visited.

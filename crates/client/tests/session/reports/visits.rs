@@ -67,3 +67,24 @@ fn a_visit_whose_lists_are_dropped_goes_on_until_it_is_answered() {
     assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
     assert_eq!((bench.births().len(), regions_read(&bench)), (1, vec![WEST]));
 }
+
+#[test]
+fn a_fleet_all_over_the_map_is_followed_with_few_regions_read_and_no_search() {
+    let mut bench = wide_bench();
+    let began = bench.tick();
+    for _ in 0..8 {
+        let tick = bench.tick();
+        let gone_m = (tick.since(began) / 10) as i32;
+        let rows = (0..39).map(|n| moving(&n.to_string(), 100 * n + 95 + gone_m, 2, tick));
+        let ticket = bench.begin_report(US, rows.collect(), 0);
+        bench.run_until(|bench| {
+            assert!(regions_read(bench).len() <= 3 * VISITS);
+            bench.last_word(ticket).is_some()
+        });
+        assert_eq!(counts(bench.tally(ticket)), [39, 0, 0]);
+        bench.run_ticks(10);
+    }
+    assert_eq!(bench.births().len(), 39);
+    assert!(bench.groups[30].events().any(|(_, it)| matches!(it, Event::Released { .. })));
+    assert_eq!(bench.count_requests(|it| matches!(it, Request::Locate { .. })), 0);
+}
