@@ -10,6 +10,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [reports](reports.md): position reports ride in one command, and an entity's extras cost a plain one nothing.
 - [region-rules-11](region-rules-11.md): late and old reports, the altitude of riders, and one peak for motion in each patch.
 - [keys](keys.md): a key's home binds it to one id, and a census proves an entity gone.
+- [visits](visits.md): a client with keys goes round a large world, and reads each region only until it has answered.
 - [bridges](bridges.md): SUMO, DIS and TAK keep no state, and share one mark against echoes.
 - [tak-order](tak-order.md): which of two TAK events is the newer, when clocks and links may be slow.
 - [tak-memory](tak-memory.md): the TAK bridge keeps a file, takes markers in the order of arrival, and tags what it cannot vouch for.
