@@ -44,7 +44,9 @@ One feeder with 40,000 cars all over the map, after 20 s:
 | | applied a second, of 40,000 | failed | report, p50/p99 in s | MB/s to clients | tick lag, p50 in ms |
 | --- | --- | --- | --- | --- | --- |
 | only homes are visited | 13,500 | 0 | 4.0/41 | 22 | 150 |
-NEWROW
+| any region may be | 16,200 | 0 | 2.7/13 | 14 | 274 |
+
+At the full size, with only homes visited, 860,000 a second were applied and 7% failed, with a median of 0.5 s. Every command was answered. The host of one driver took up to 45% of its time in that run.
 
 The bytes include the lab's observers, which read every block.
 
@@ -54,6 +56,7 @@ The bytes include the lab's observers, which read every block.
 
 - **A visit takes about twice the tick lag,** once for a block to date the list and once for the answer. New keys need two rounds of 4,096 regions, which is 16 such waits. A fleet in over 1,024 regions is reported once in a round, and its other reports are superseded.
 - **Commands** still keep every region that they go to, and **a census** reads the whole world.
+- `World::region_at` scans all regions, which was 5% of a feeder at the full size.
 - After a long stall, a key that is being sought waits for its search, though its region is back.
 - A key has one row under way, so one that is reported more often than a report takes has the rest superseded.
 
