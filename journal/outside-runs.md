@@ -600,6 +600,13 @@ An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix 
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
 With the recall that replaced that wait, the same run holds every promise.
 
+## Successors, and rejoins in a pause
+
+| code | checker | seeds | options | result |
+| --- | --- | --- | --- | --- |
+| a3db8051, before its last rebase | witness | 95183, 131830, 131831 | `--seconds` 130, 150 and 100, with only operations that amend or pause | held, 7, 6 and 8 rounds |
+| the same | witness | 131832 | `--seconds 50 --only empty_disk_in_a_pause` | **reported 33 broken**: it waited for a disk to be `rejoining`, which [now passes by itself](blocks-without-ticks.md). With that wait mended, the seed held, 2 rounds |
+
 ## The late commands of seed 18702
 
 The machine had up to six times as much work as cores.

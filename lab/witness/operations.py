@@ -140,14 +140,9 @@ def _only_waits_to_rejoin(server):
     return "rejoining" in page and "catching" not in page
 
 
-def _has_caught_up(stage, server, stood):
-    """Groups that had yet to reach the pause may have let it rejoin on their way. Then each of its
-    regions has committed since it `stood` at these ticks.
-    """
-    regions = [region for region, group in stage.groups.items() if server in group]
-    have_moved = all(stage.ticks[region] > stood[region] for region in regions)
+def _has_caught_up(server):
     standings = {it.replace("restoring", "voting") for it in server.standings()}
-    return _only_waits_to_rejoin(server) or (have_moved and standings == {"voting"})
+    return _only_waits_to_rejoin(server) or standings == {"voting"}
 
 
 def give_an_empty_disk(stage, server):
@@ -171,13 +166,12 @@ def empty_disk_in_a_pause(stage, rng):
     """clock.md says that it rejoins with no tick played. It then fetches its history."""
     server = rng.choice(stage.world.servers)
     if stage.change_clock("pause"):
-        stood = dict(stage.ticks)
         give_an_empty_disk(stage, server)
         stage.calm.wait()
         stage.eventually(
             33,
             f"catching up by {server.name}",
-            lambda: _has_caught_up(stage, server, stood),
+            lambda: _has_caught_up(server),
             in_a_pause=True,
         )
         time.sleep(2 + REJOIN_S)

@@ -488,8 +488,8 @@ fn hearing_of_an_old_commit_during_an_outage_is_no_sign_that_the_world_moves() {
     assert!(stops[0].is_some() && stops[0] == stops[1], "{stops:?}");
 }
 
-/// A new disk rejoins the council in a pause, but not its regions. So with one more server down the
-/// council has a quorum, and no region has.
+/// A new disk rejoins the council in a pause, but lost messages keep it from rejoining its regions. So with
+/// one more server down the council has a quorum, and no region has.
 #[test]
 fn an_outage_of_every_region_is_not_played_though_the_council_has_sat_through_it() {
     let mut crews = Crews::new();
@@ -499,7 +499,7 @@ fn an_outage_of_every_region_is_not_played_though_the_council_has_sat_through_it
     crews.switch_off(3);
     crews.disk(3).files().clear();
     crews.switch_on(3);
-    crews.run_ms(5_000);
+    crews.run_screening(5_000, |_, _, message| !matches!(message, Message::Idle(_)));
     [2, 4, 5].into_iter().for_each(|server| crews.switch_off(server));
     crews.change(Resume(None));
     crews.run_ms(100_000);
