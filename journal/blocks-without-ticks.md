@@ -62,3 +62,25 @@ Promise 40 said: "Nothing commits before the start or in a pause". It now says t
 | `a_pause_at_any_moment_of_a_change_leaves_no_neighbour_without_the_closing` | The same pauses. It now demands that every change ends in them, and that they span an adoption without a tick and one with. |
 | The witness's empty disk in a pause | It has the same time to become whole, and no `step 20`. |
 | The outsider's judge of chains | Heights must rise, and need not follow each other. It still demands each parent's hash and every tick. |
+
+## A second reader's verdict
+
+The changed tests are as strict. Promise 241 still said that an amendment is "adopted when the clock moves", and now says that it is in the pause.
+
+- **The unseen adoption weakens no promise.** The new roster must have at most f faults from the enactment on, and its quorum has an honest member, who has checked the adoption. It can name only editions that the council has enacted.
+- **A silence that begins in a pause** never counted. One that began earlier now does, which is a gain.
+- **Heights that are left out** let colluders hide a fork from readers that compared by height ([A1833](bugs/A1833-a-fork-with-no-height-in-common.md)). Servers already compared by tick.
+- **After a change in a pause, the present roster has certified no tick.** Streams and checkpoints take the word of f+1 replicas for the last one, but indexes did not ([G1832](bugs/G1832-no-index-after-a-change-in-a-pause.md)).
+  Another agency's recording that ends in a pause with two changes of one group is refused, like any that ends before two changes. One step of the clock ends that.
+- **A world that is upgraded in a pause** is still under the old rules, and needs one tick before it can make these blocks. The manual says so.
+
+The witness's empty disk in a pause still waited for the disk to be `rejoining`, or for a tick. It now waits for `rejoining` or `voting`, and demands `voting` 10 s later, as before.
+
+`an_outage_of_every_region_is_not_played_though_the_council_has_sat_through_it` relied on K48 to leave a region without a quorum. It now loses the messages that ask for a block without ticks, and demands the same.
+The audit's test of hourly parts had a checkpoint's proof with a tick of the story at another height, which is a fork. Its tick is now after the story, like its height.
+
+Of 260 new seeds of the simulator, the long seeds 3000000183035 and 10000003000000183009 failed, with 2 and 6 commands unanswered. In both, every region was committing within 4 s of the healing, and answers came until the deadline.
+That looks like [G303](bugs/G303-a-backlog-on-a-tiny-budget.md), but neither was traced further, nor was the rate before this change measured. Seed 3000000000027, which failed so on an earlier design, passes.
+
+These held on four real servers: two replacements in one pause, then snapshots, searches, recordings begun before and in it, audits, replays and branches; a reboot, an empty disk and a reboot of all in that pause, then a step and a resume;
+two empty disks and a replacement before the start; and a replacement in a paused world of format 10.

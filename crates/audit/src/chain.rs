@@ -123,12 +123,13 @@ impl Chain {
         !self.broken
     }
 
-    /// Compares a verified commit with the chain's header at its height, and reports a fork if they
+    /// Compares a verified commit with the chain's header at its height or first tick, and reports a fork if they
     /// differ.
     pub fn is_forked_by(&mut self, world: &World, commit: &Commit, log: &mut Log) -> bool {
         let (header, theirs) = (&commit.header, Link::signed(commit));
-        let Some(ours) = self.at_height(theirs.height).filter(|ours| ours.hash != theirs.hash)
-        else {
+        let by_tick = || self.at_tick(header.first_tick).filter(|_| header.has_ticks());
+        let ours = self.at_height(theirs.height).or_else(by_tick);
+        let Some(ours) = ours.filter(|ours| ours.hash != theirs.hash) else {
             return false;
         };
         let both = if ours.round == theirs.round { ours.signers & theirs.signers } else { 0 };

@@ -35,6 +35,8 @@ struct Errand {
     lookup: IndexLookup,
     /// How often each replica has been asked, and on which connection its answer is awaited.
     asked: BTreeMap<ServerId, (u32, Option<Connection>)>,
+    /// The last header of a changed roster that each replica has sent.
+    witnessed: BTreeMap<(RegionId, ServerId), Hash>,
     again: Moment,
     /// How long to wait after an answer that leaves some out. They have usually yet to commit the tick.
     pause: Duration,
@@ -64,9 +66,13 @@ impl IndexReader {
         }
         let errand = |regions| {
             self.queries += 1;
-            let (regions, (asked, again)) = (Vec::from_iter(regions), Default::default());
+            let (regions, (asked, witnessed, again)) =
+                (Vec::from_iter(regions), Default::default());
             let lookup = goal.lookup(regions[0]);
-            (self.queries, Errand { regions, lookup, asked, again, pause: INDEX_PAUSE_MIN })
+            (
+                self.queries,
+                Errand { regions, lookup, asked, witnessed, again, pause: INDEX_PAUSE_MIN },
+            )
         };
         let errands = chains.into_values().map(errand).collect();
         self.jobs.insert(ticket, Job { goal, deadline, errands });
@@ -155,6 +161,18 @@ impl Errand {
         self.again = now.steady + INDEX_HEDGE;
     }
 
+    /// Leaked keys can certify anything for a changed roster, so an honest replica must send its header. After
+    /// a change in a pause, no other has the last tick.
+    fn believes(&mut self, server: ServerId, header: &Hashed<Header>, world: &World) -> bool {
+        let (edition, region) = (world.edition(), header.region);
+        if edition.roster_age(region, header.edition) == RosterAge::Present {
+            return true;
+        }
+        self.witnessed.insert((region, server), header.hash());
+        let sent = edition.group(region).iter().filter_map(|it| self.witnessed.get(&(region, *it)));
+        sent.filter(|hash| **hash == header.hash()).count() > world.f()
+    }
+
     /// Drops each region that has had its final answer.
     fn take(
         &mut self,
@@ -164,11 +182,10 @@ impl Errand {
         servers: &mut Servers,
     ) {
         for excerpt in excerpts.iter().take(SIBLINGS_MAX) {
-            let Header { region, edition, .. } = *excerpt.commit.header;
-            // Leaked keys can certify anything for a changed roster.
-            let is_present =
-                servers.world().edition().roster_age(region, edition) == RosterAge::Present;
-            if !is_present || !self.regions.contains(&region) {
+            let region = excerpt.region();
+            if !self.regions.contains(&region)
+                || !self.believes(server, &excerpt.commit.header, servers.world())
+            {
                 continue;
             }
             let answer =

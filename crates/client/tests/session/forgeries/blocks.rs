@@ -179,6 +179,15 @@ fn a_fork_needs_another_header_with_a_whole_certificate_and_is_told_once() {
 }
 
 #[test]
+fn a_fork_is_told_though_its_branches_share_no_height() {
+    let mut bench = puppets();
+    bench.subscribe(WEST, 1);
+    (1..=20).for_each(|tick| bench.send_true(1, tick));
+    bench.send_block(2, &bench.recertified(&bench.block(WEST, 10), |it| it.height.0 += 1_000));
+    assert_eq!(bench.forks(), 1);
+}
+
+#[test]
 fn a_forged_block_is_not_remembered_and_so_frames_nobody() {
     let mut bench = puppets();
     let ticket = bench.subscribe(WEST, 10);
