@@ -19,7 +19,7 @@ Both now list their new servers as [standbys](standbys.md), and *promise* them t
 Replacing the same server again retires the earlier successor. `baton amend status` is not whole while a promise is open, and `baton branch` counts a server whose seats are all promised as retired.
 `admit` is one reconfiguration, where it was two so that the agency need not wait for its own servers.
 
-Promise 247 said: "A newcomer has five minutes, after which the seats pass to it all the same." That now holds only from its claim. The price is that a leaked key of a server is retired only once its successor runs.
+Promise 247 said: "A newcomer has five minutes, after which the seats pass to it all the same." That now holds from its claim, or from the enactment of [`replace --now`](bugs/M1830-a-leaked-key-waited-for-its-successor.md), which gives the seats at once and so has the risks of those three bugs.
 
 ## The waits that stay
 
@@ -51,3 +51,10 @@ A standby says `ok` while it hears a quorum of the council that claims no later 
 | `leavers.rs`, `a_newcomer_does_not_count_as_voting_until_it_has_its_seat`, and the last step of `an_unsound_amendment_is_refused_with_the_reason` | Their drafts give the seats at once, which leaves the groups as a successor does that dies after its claim. They demand the same. |
 | Replacing a seat of the council in a pause | It demands whole groups before the resume, three times over. |
 | The helper `replace`, and the drill that replaces two servers | A replacement is two editions. |
+
+## A second reader's verdict
+
+The changed tests are as strict. Those that gave seats at once by editing a draft now use `replace --now`. Two faults were found by reading: [M1830](bugs/M1830-a-leaked-key-waited-for-its-successor.md) and [M1831](bugs/M1831-a-replaced-server-could-get-a-seat.md).
+Tests that had not been run found [M1834](bugs/M1834-a-branch-seated-a-replaced-key.md). The replay's test of seats that still wait now gives `--now`, since none would wait without it, and the distant world's `replace_one` also waits until its groups are whole.
+
+Format 10's manual had a new server with no seat say `it knows of no seat`. A standby now says that only until it hears the council, so a script that waits for those words wins or loses a race. The changelog has the step.

@@ -160,6 +160,7 @@ def replace_one(world):
     enact(world, "new", "replace", 0, "--address", f"127.0.0.1:{world.outer + 4}", waits=False)
     world.serve(world.folder / "keys" / "agency-0.server-1.key")
     yield
+    world.run("amend", "submit", "new.toml", "--timeout", PATIENCE_S)
     eventually(lambda: status_of(world).returncode == 0, "the new server to vote")
     world.servers[0].kill()
     world.servers[1].kill()

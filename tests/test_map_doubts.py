@@ -366,7 +366,7 @@ def test_a_replay_names_the_heir_from_its_terms_on_though_the_seats_still_wait(m
     world.run("send", "accept", engine, "--agency", "agency-8")
     lent = live.json("/v1/snapshot")["tick"]
     eventually(lambda: status_of(world).returncode == 0, "the servers to vote")
-    never_started = ["replace", 7, "--address", f"127.0.0.1:{free_ports()}"]
+    never_started = ["replace", 7, "--now", "--address", f"127.0.0.1:{free_ports()}"]
     for change in [never_started, ["expel", "agency-8", "--heir", "agency-1"]]:
         file = f"{change[0]}.toml"
         world.run("amend", "draft", file, *change)

@@ -146,6 +146,7 @@ open at format 10.
 - [A701](A701-a-command-starts-from-a-place-never-reached.md): A command in the tick of a report starts from a place that its entity never reaches
 - [A702](A702-a-border-puts-off-a-report.md): A report's 15 s of motion are put off while its entity waits at a border
 - [A800](A800-a-borrowers-invitation-outlasted-the-loan.md): A borrower's invitation outlasted the loan
+- [A1833](A1833-a-fork-with-no-height-in-common.md): A reader missed a fork whose branches had no height in common
 - [B700](B700-sumo-hung-when-stopped.md): `baton-sumo` said that it had stopped, and did not exit
 - [B701](B701-a-bridge-repeated-old-rows.md): What a bridge heard in a halt or an outage was lost or late
 - [B702](B702-a-removal-was-overwritten.md): A removal was forgotten if its id was used again
@@ -495,6 +496,7 @@ open at format 10.
 - [G1541](G1541-lost-reports-held-up-commands.md): Reports for many lost entities held up their gateway's commands
 - [G1800](G1800-a-killed-caller-undid-the-next.md): The last write of a killed program undid one of the next
 - [G1802](G1802-a-damaged-record-made-callers-wait-for-ever.md): A damaged or stale record of a dead caller made every writer wait for ever
+- [G1832](G1832-no-index-after-a-change-in-a-pause.md): After a change of members in a pause, a region's index was not believed
 - [G1850](G1850-a-wide-watch-kept-one-that-was-retired.md): A wide watch kept an entity that had been retired
 - [G1851](G1851-a-paused-density-counted-crossers-twice.md): A density in a pause counted some entities twice
 - [G1852](G1852-a-large-map-downloaded-its-world.md): The map of a large world downloaded every entity
@@ -721,6 +723,9 @@ open at format 10.
 - [M1260](M1260-a-new-roster-plays-past-a-final-pause.md): A group whose members change plays past a pause that was called final
 - [M1261](M1261-an-amendment-overtakes-a-proof.md): A lying proposer voids a proof by having an amendment enacted first
 - [M1262](M1262-a-small-link-blocks-an-expulsion.md): A small link blocks an expulsion
+- [M1830](M1830-a-leaked-key-waited-for-its-successor.md): A leaked key was retired only once its successor ran
+- [M1831](M1831-a-replaced-server-could-get-a-seat.md): A server that was being replaced could be given another seat
+- [M1834](M1834-a-branch-seated-a-replaced-key.md): A branch could seat a key that another branch was replacing
 - [O1](O1-ok-on-an-empty-disk.md): `/healthz` said `ok` on an empty disk
 - [O2](O2-now-misses-writes.md): A read of "now" missed acknowledged writes, and a running world was called interrupted
 - [O3](O3-resume-behind-writes.md): `baton clock resume` set the clock back behind acknowledged writes

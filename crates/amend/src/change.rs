@@ -20,7 +20,11 @@ pub struct NewServer {
 #[derive(Clone, Debug)]
 pub enum Change {
     /// All the seats of each server are promised to a new one of the same agency.
-    Replace(Vec<(ServerId, NewServer)>),
+    Replace {
+        servers: Vec<(ServerId, NewServer)>,
+        /// They are given instead, so the old key is retired even if the new server never starts.
+        is_urgent: bool,
+    },
     AddServer(AgencyId, NewServer),
     Address(ServerId, String),
     /// Up to f seats of each region go from the busiest servers to the idlest.
@@ -70,9 +74,9 @@ impl Change {
     fn steps(&self, world: &World, conditions: &Conditions) -> Result<Vec<Vec<Clause>>> {
         let edition = world.edition();
         Ok(vec![match self.clone() {
-            Self::Replace(servers) => {
+            Self::Replace { servers, is_urgent } => {
                 servers.iter().try_for_each(|(server, _)| active(edition, *server).map(drop))?;
-                seating::replacing(edition, servers)
+                seating::replacing(edition, servers, is_urgent || !edition.plays_format11())
             }
             Self::AddServer(agency, NewServer { key, address }) => {
                 vec![Clause::AddServer { agency, key, address }]

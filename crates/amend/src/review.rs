@@ -1,7 +1,7 @@
 //! What a draft would do, and whether anybody should sign it.
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_protocol::{AgencyId, AmendmentError, Edition, RegionId, World};
+use baton_protocol::{AgencyId, Amendment, AmendmentError, Edition, RegionId, World};
 use baton_setup::Draft;
 
 use crate::REFUSED;
@@ -29,6 +29,7 @@ pub fn review<'a>(world: &World, draft: &'a Draft) -> Result<Vec<Reviewed<'a>>> 
         let before = std::mem::replace(&mut edition, after);
         let after = edition.as_promised(world.f(), |it| amendment.seats().any(|(.., to)| to == it));
         check_none_returns(&before, &after)?;
+        check_replacements_stand(&before, amendment, world.f())?;
         check_stewards(&before, &after)?;
         let lack =
             amendment.check_signers_in(world, &before, &seals.keys().copied().collect()).err();
@@ -45,6 +46,20 @@ fn check_none_returns(before: &Edition, after: &Edition) -> Result<()> {
             !before.is_retired(server),
             "server {server} is retired, and whoever has its old key would join a group. A server comes \
              back only as a new one, with a new key"
+        );
+    }
+    Ok(())
+}
+
+/// Refuses an amendment that gives a seat to a server that is being replaced, or to its successor. Either
+/// would leave the old server seated when the groups are whole, and its operator destroys its key.
+fn check_replacements_stand(before: &Edition, amendment: &Amendment, f: usize) -> Result<()> {
+    let (then, successors) = (before.as_promised(f, |_| true), before.successors());
+    for (.., server) in amendment.seats() {
+        ensure!(!then.is_retired(server), "server {server} is being replaced");
+        ensure!(
+            !successors.contains(&server),
+            "server {server} has yet to join the groups that it was promised"
         );
     }
     Ok(())

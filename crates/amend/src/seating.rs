@@ -7,25 +7,28 @@ use baton_protocol::{AgencyId, Clause, Edition, RegionId, ServerId};
 
 use crate::NewServer;
 
-/// Promises all the seats of each of these servers to a new one of the same agency, with this key and
+/// Promises or gives all the seats of each of these servers to a new one of the same agency, with this key and
 /// address. A standby has no seat to lose, so it is retired in so many words. So is an earlier successor.
-pub fn replacing(edition: &Edition, servers: Vec<(ServerId, NewServer)>) -> Vec<Clause> {
+pub fn replacing(
+    edition: &Edition,
+    servers: Vec<(ServerId, NewServer)>,
+    gives: bool,
+) -> Vec<Clause> {
     let mut clauses = Vec::new();
     for ((leaver, NewServer { key, address }), id) in
         servers.into_iter().zip(edition.servers().len()..)
     {
         clauses.push(Clause::AddServer { agency: edition.agency_of(leaver), key, address });
         let (seats, server) = (edition.seats_of(leaver), ServerId(id as u16));
-        clauses.extend(seats.iter().map(|&(region, seat)| Clause::Promise {
-            region,
-            seat,
-            server,
+        clauses.extend(seats.iter().map(|&(region, seat)| match gives {
+            true => Clause::Reseat { region, seat, server },
+            false => Clause::Promise { region, seat, server },
         }));
         let is_displaced = |it: &ServerId| {
             *it == leaver
                 || (edition.agency_of(*it) == edition.agency_of(leaver)
-                    && !seats.is_empty()
-                    && edition.seats_of(*it) == seats)
+                    && edition.successors().contains(it)
+                    && edition.seats_of(*it).iter().all(|seat| seats.contains(seat)))
         };
         clauses.extend(edition.standbys().filter(is_displaced).map(Clause::Retire));
     }
@@ -75,6 +78,12 @@ pub fn admitting(edition: &Edition, servers: Vec<NewServer>) -> Vec<Clause> {
     let share = share.min(edition.groups().len().div_ceil(servers.len().max(1)));
     // An agency has at most one seat in a region.
     let mut open = BTreeSet::from_iter((0..edition.groups().len() as u16).map(RegionId));
+    // A promise would displace an earlier one of the same seat, and leave its leaver there.
+    let is_promised =
+        BTreeSet::from_iter(edition.promises().map(|(region, seat, _)| (region, seat)));
+    let is_free = |region, server| {
+        edition.seat_of(region, server).is_some_and(|seat| !is_promised.contains(&(region, seat)))
+    };
     let (id, mut clauses) = (AgencyId(edition.agencies().len() as u16), Vec::new());
     for (NewServer { key, address }, number) in servers.into_iter().zip(edition.servers().len()..) {
         clauses.push(Clause::AddServer { agency: id, key, address });
@@ -82,12 +91,15 @@ pub fn admitting(edition: &Edition, servers: Vec<NewServer>) -> Vec<Clause> {
         // A few seats more are not worth splitting a chain for.
         while 2 * taken < share {
             let offer = |(server, load): (&ServerId, &usize)| {
-                let region =
-                    edition.hosted_by(*server).find(|it| *load > 1 && open.contains(it))?;
+                let is_open = |it: &RegionId| open.contains(it) && is_free(*it, *server);
+                let region = edition.hosted_by(*server).find(|it| *load > 1 && is_open(it))?;
                 Some((*load, *server, region))
             };
             let Some((load, leaver, region)) = loads.iter().filter_map(offer).max() else { break };
-            let chain = edition.siblings(region).iter().filter(|it| open.remove(it));
+            let chain = edition
+                .siblings(region)
+                .iter()
+                .filter(|it| is_free(**it, leaver) && open.remove(it));
             let regions = Vec::from_iter(chain.take((load / 2).min(2 * share - taken - 1)));
             clauses.extend(regions.iter().filter_map(|&&region| {
                 let (seat, server) = (edition.seat_of(region, leaver)?, ServerId(number as u16));

@@ -3,7 +3,7 @@
 use std::{fs, net::TcpListener};
 
 use crate::{
-    amendments::{address, signed, signed_as_claimed},
+    amendments::{address, signed},
     servers::{Servers, key},
     shell::{Shell, eventually, list},
     world::with_world,
@@ -14,7 +14,7 @@ fn awaiting_a_newcomer() -> Shell {
     let shell = with_world("--grid 1x1");
     let mut servers = Servers::start(&shell, 4);
     let file =
-        signed_as_claimed(&shell, &format!("replace 0 --address {}", address(&shell, 4)), &[0, 1]);
+        signed(&shell, &format!("replace 0 --now --address {}", address(&shell, 4)), &[0, 1]);
     shell.ok(&format!("amend submit {file} --no-wait"));
     (0..4).for_each(|server| servers.stop(server));
     drop(servers);

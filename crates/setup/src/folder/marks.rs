@@ -97,12 +97,22 @@ impl WorldFolder {
         })?;
         let editions = (0..=u16::MAX).map_while(|id| world.edition_named(EditionId(id)));
         for (then, next) in editions.clone().zip(editions.skip(1)) {
-            for leaver in then.active_servers().filter(|it| next.is_retired(*it)) {
-                let heir = Heir::of(leaver, then, next, world);
-                let text = heir.map(|it| format!("{} {} {}", it.key, it.place, it.address));
-                let path = self.changed_mark(&then.server(leaver).key);
-                file::replace(&path, text.unwrap_or_default().as_bytes())?;
+            self.mark_leavers(then, next, world)?;
+            // A key that is being replaced may have leaked, and its successor may never start.
+            if next.promises().next().is_some() {
+                let [then, next] = [then, next].map(|it| it.as_promised(world.f(), |_| true));
+                self.mark_leavers(&then, &next, world)?;
             }
+        }
+        Ok(())
+    }
+
+    fn mark_leavers(&self, then: &Edition, next: &Edition, world: &World) -> Result<(), FileError> {
+        for leaver in then.active_servers().filter(|it| next.is_retired(*it)) {
+            let heir = Heir::of(leaver, then, next, world);
+            let text = heir.map(|it| format!("{} {} {}", it.key, it.place, it.address));
+            let path = self.changed_mark(&then.server(leaver).key);
+            file::replace(&path, text.unwrap_or_default().as_bytes())?;
         }
         Ok(())
     }

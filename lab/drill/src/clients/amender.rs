@@ -153,7 +153,8 @@ fn change(stage: &Stage, number: usize) -> Result<Change> {
         stage.scenario.newcomers().into_iter().filter(|it| it.amendment == number).map(details);
     Ok(match (amend.change, &amend.who) {
         (Replace, _) => {
-            Change::Replace(newcomers.filter_map(|(leaver, it)| Some((leaver?, it))).collect())
+            let servers = newcomers.filter_map(|(leaver, it)| Some((leaver?, it))).collect();
+            Change::Replace { servers, is_urgent: false }
         }
         (Admit, _) => {
             let name = format!("agency-{}", stage.world.edition().agencies().len());

@@ -21,6 +21,10 @@ pub enum Drafting {
         /// Where the new server will be reached; once for each
         #[arg(long = "address", required = true, value_name = "HOST:PORT")]
         addresses: Vec<Address>,
+        /// Retire the old keys even if the new servers do not start, as after a leak. Each new
+        /// server counts as a fault until it runs
+        #[arg(long)]
+        now: bool,
     },
     /// Add a standby of your own, which takes the place of a server of yours that dies
     AddServer {
@@ -107,7 +111,7 @@ impl Drafting {
         let (edition, named) = (world.edition(), |name: &String| agency_named(world, name));
         let mut keys = NewKeys::new(world, folder);
         Ok(match self {
-            Self::Replace { servers, addresses } => {
+            Self::Replace { servers, addresses, now } => {
                 ensure!(servers.len() == addresses.len(), "give one --address for each server");
                 let newcomer = |(&id, address): (&ServerId, &Address)| {
                     let server = edition
@@ -120,7 +124,8 @@ impl Drafting {
                     remark(format!("The old key, of server {id}, is in {}.", old.display()));
                     Ok((id, new))
                 };
-                Change::Replace(servers.iter().zip(addresses).map(newcomer).collect::<Result<_>>()?)
+                let servers = servers.iter().zip(addresses).map(newcomer).collect::<Result<_>>()?;
+                Change::Replace { servers, is_urgent: *now }
             }
             Self::AddServer { name, address } => {
                 Change::AddServer(named(name)?, keys.for_server(named(name)?, address)?)
