@@ -606,6 +606,7 @@ With the recall that replaced that wait, the same run holds every promise.
 | --- | --- | --- | --- | --- |
 | a3db8051, before its last rebase | witness | 95183, 131830, 131831 | `--seconds` 130, 150 and 100, with only operations that amend or pause | held, 7, 6 and 8 rounds |
 | the same | witness | 131832 | `--seconds 50 --only empty_disk_in_a_pause` | **reported 33 broken**: it waited for a disk to be `rejoining`, which [now passes by itself](blocks-without-ticks.md). With that wait mended, the seed held, 2 rounds |
+| with M1830 to A1833 mended | outsider | 1 | as in `make test`, on an overloaded machine | **no verdict**: it was stopped after seven minutes |
 
 ## The late commands of seed 18702
 
