@@ -36,13 +36,17 @@ Each row is one run on a busy machine. Both gateways are from before densities k
 | 400, 5 million, 2 | before | 11,143, 14,963 | 8,352, 11,811 | 2,037, 6,007 | 152, 4,748 | 729 | 459 | 397 |
 | | after | 554, 10,721 | 117, 457 | 218, 882 | 38, 559 | 4,713 | 4,417 | **510** |
 | 400, 5 million, 3 | after | 409, 10,589 | 46, 186 | 13, 383 | 12, 495 | 5,796 | 1,208 | **505** |
+| | after, with 75 s to load | **9,675, 11,301** | 38, 115 | 128, 636 | 9, 536 | 806 | 795 | 170 |
 | | after, with eight turns for whole views | 7,181, 13,789 | 120, 670 | 1,195, 3,599 | 40, 804 | 1,156 | 845 | 418 |
 
 The third row is the collapse of the full size. In that world the mirror alone needs about 1.7 of the two cores, *est.* So even afterwards it is behind, nearly every view says so, and over half of the pages still wait among the whole views.
-In those two runs 15 and 21 of the 26 pages that are checked against snapshots could not be, and on three cores 13 and 15. No page that was checked was wrong.
+In those two runs 15 and 21 of the 26 pages that are checked against snapshots could not be, and on three cores 13 to 15. No page that was checked was wrong.
 
 The last row stands in for the commit "Give whole views as many turns as changes", which was reverted. That gateway started on 16 cores and was then confined to three, so it had more of every thread, and it got only 2.5 cores.
-My guess is that regions were still loading in these runs. Each that came sent its pages back among the whole views, where they lost their other tiles. A page now stays among the changes if it holds half of its tiles. **That last rule has not been timed.**
+I guessed that regions were still loading, and that each which came sent its pages back among the whole views, where they lost their other tiles. So a page now stays among the changes if it holds half of its tiles. **That last rule has not been timed.**
+
+**Views still collapse on a gateway that is short of CPU.** With longer to load, all of them were slow, so that guess is not the whole cause. The other routes stayed quick.
+Probably changes cost in proportion to the time that they span, so a longer wait saves no work, and views that have moved on share no tiles. No profile was taken.
 
 ## What stands in the way
 
