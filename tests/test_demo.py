@@ -49,6 +49,8 @@ def test_a_visitor_cannot_break_it(page, tmp_path, request):
     thousands = re.compile(r"^\d,\d{3}$")
     expect(zones.filter(has_text="Ridgeside").locator(".count")).to_have_text(thousands)
 
+    # So late that the scenario's split holds much of the crowd at the border.
+    eventually(lambda: "fault 0 is undone" in log.read_text(), "the killed server's return")
     page.get_by_role("button", name="Start a stampede").click()
     expect(page.locator(".demo output")).to_contain_text("running over a border")
     eventually(lambda: "fault 1 is undone" in log.read_text(), "the scenario's own faults")
