@@ -54,4 +54,8 @@ The table of people was tried in 58 ways of saving it, and none was misread. Six
 
 ## Tests that changed
 
-The gateway's own tests pass a `Bearer` where they passed a `Role`, and the guard's pass an empty roster. No check changed.
+The gateway's own tests pass a `Bearer` where they passed a `Role`, and the guard's pass an empty roster. No check changed. A second reader did not compare them line by line.
+
+## A second reader's trials
+
+Every route that writes was read, and none passes the limit or the log. The trials on real processes found [G1811](bugs/G1811-a-change-renewed-an-expired-token.md) and [G1812](bugs/G1812-orders-went-to-a-deleted-log.md). The rest are among the [runs by hand](outside-runs.md#tried-by-hand-on-real-processes).

@@ -828,6 +828,10 @@ The kernel's log shows that, and the clients of another world logged a step of 2
 | 1bf2ada5, before its last rebase | 390 to 393 | The same, with 55 refusals. | Held: 236 tables, 2,580 snapshots and finds, and 3 grids. |
 | the same | 390 | A killed world of format 10 was started, resumed, played at 5x, and killed again, while two callers found names. | Held: 519 finds, and the audit of 4,777 ticks. Two earlier tries never read the world. One had not vouched for the copied disks, and the other unpacked them again in the same place. |
 | the fix of [S1890](bugs/S1890-a-liars-sketch-was-free.md) | P1 to P6 | A crowd of 40,000 a second, whose destination's leaders feinted, censored, were killed and were paused. | The audit held in [both runs](sketches.md#a-second-reading). The first was starved of CPU, and did not finish its crossings. |
+| 686f891 | 480, 482 | A person was revoked during `SendMany`, once while reading the answers and once while not. | Held. Nothing applied later than 2 s afterwards, and no more applied than was logged. The caller sees gRPC's `INTERNAL`, with no reason. |
+| 686f891 | 481 | A person with named units tried to rename, lend and board another unit, to erase a shape, to close a region, and to command while the region was halted. | Held. In the halt their own unit's order was refused too, and never applied. Their own person could board another's vehicle. |
+| 686f891 | 482 | The gateway ran as another user, with the service's umask but without systemd, and root added a person. Its disk was then filled. | Held. 13 orders applied and were logged, and 29 were refused. Its files were private, and no token was in its log at the level `trace`. |
+| 686f891 | 480, 482 | An expired person was imported again. The order log was deleted while the gateway ran. | Failed: G1811 and G1812. |
 
 ## What no outside check tests
 

@@ -3,6 +3,7 @@
 import csv
 import http.client
 import json
+import shutil
 import stat
 import subprocess
 import threading
@@ -142,6 +143,47 @@ def test_a_list_that_cannot_be_read_admits_nobody_until_it_is_mended(world, tmp_
     assert status(gateway, gateway.token("view")) == 200
     (tmp_path / "people.json").write_text(whole)
     admitted(gateway, token)
+
+
+def test_a_change_that_gives_no_expiry_prolongs_no_token(world, gateway):
+    def expiries():
+        people = json.loads(world.run("people", "--json"))["people"]
+        return [it["expires"] for it in people if it["name"] in ["Day", "Gone"]]
+
+    add(world, gateway, "Day", "--expires", "+12h")
+    gone = add(world, gateway, "Gone")
+    world.run("people", "add", "Gone", "--expires", "+2s")
+    eventually(lambda: status(gateway, gone) == 401, "the token to expire")
+    before = expiries()
+    world.run("people", "add", "day", "--units", "Bus")
+    (world.folder / "again.csv").write_text("name,units\nDay,all\nGone,all\nNew,all\n")
+    world.run("people", "import", "again.csv", "new.csv")
+    assert expiries() == before
+    world.run("people", "add", "Gone", "--expires", "+1h")
+    admitted(gateway, gone)
+
+
+def test_no_order_applies_unlogged_once_the_log_is_taken_away(world, tmp_path):
+    gateway, folder = world.gateway("--tokens", tmp_path), tmp_path / "orders"
+    token = add(world, gateway, "Ann", "--units", "all")
+
+    def spawn(name):
+        fire = {"kind": "fire", "at": {"x_m": 5, "y_m": 5}, "name": name}
+        return status(gateway, token, "/v1/command", {"spawn": fire})
+
+    assert spawn("archived") == 200
+    shutil.rmtree(folder)
+    folder.write_text("in the way")
+    assert spawn("refused") == 503
+    folder.unlink()
+    assert spawn("later") == 200
+    orders = logged(world, "Ann", "--tokens", tmp_path)
+    assert [it["order"]["spawn"]["name"] for it in orders] == ["later"]
+    assert "refused" not in [it.get("name") for it in gateway.json("/v1/snapshot")["entities"]]
+    for private in [tmp_path / "people.json", *folder.glob("*/**/*"), *folder.iterdir()]:
+        assert private.stat().st_mode & 0o077 == 0, private
+    for file in [gateway.log, tmp_path / "people.json", *folder.glob("*/*")]:
+        assert token not in file.read_text()
 
 
 def test_after_kills_of_the_gateway_its_log_names_who_gave_each_order_that_applied(make_world):

@@ -496,6 +496,8 @@ open at format 10.
 - [G1541](G1541-lost-reports-held-up-commands.md): Reports for many lost entities held up their gateway's commands
 - [G1800](G1800-a-killed-caller-undid-the-next.md): The last write of a killed program undid one of the next
 - [G1802](G1802-a-damaged-record-made-callers-wait-for-ever.md): A damaged or stale record of a dead caller made every writer wait for ever
+- [G1811](G1811-a-change-renewed-an-expired-token.md): Changing a person's terms renewed their token for 30 days
+- [G1812](G1812-orders-went-to-a-deleted-log.md): Orders were logged in a file that had been deleted
 - [G1832](G1832-no-index-after-a-change-in-a-pause.md): After a change of members in a pause, a region's index was not believed
 - [G1850](G1850-a-wide-watch-kept-one-that-was-retired.md): A wide watch kept an entity that had been retired
 - [G1851](G1851-a-paused-density-counted-crossers-twice.md): A density in a pause counted some entities twice
@@ -579,6 +581,7 @@ open at format 10.
 - [L900](L900-a-late-border-stays-nearly-shut.md): A border between late regions stays nearly shut, though its link is idle
 - [L1462](L1462-two-liars-name-each-other-ahead.md): Two liars of seven censored for good by naming each other
 - [L1630](L1630-credit-fills-a-small-link.md): A border's credit fills a small link
+- [L1810](L1810-the-demos-held-crowd-met-a-quota.md): The demo's crowd met a quota when a cut had held it
 - [L1910](L1910-a-feeder-read-the-whole-world.md): A client with many new keys read the whole world, and never got them registered
 - [L1930](L1930-a-notice-without-its-seal.md): A seat that said it was late could get a notice without its seal
 - [L1931](L1931-a-pause-made-a-chain-late.md): Blocks without ticks made a paused chain late

@@ -4,9 +4,9 @@
 //! all the orders that wait with one sync, and then issues them. Shared tokens never wait for it.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -64,8 +64,14 @@ struct Job {
 struct Writer {
     client: Arc<Client>,
     folder: PathBuf,
-    /// It is made for the first order, and again after a failure, which may leave half a line.
-    file: Option<File>,
+    /// It is made for the first order, and again after a failure, which may leave half a line, or
+    /// once it has been taken away.
+    file: Option<LogFile>,
+}
+
+struct LogFile {
+    file: File,
+    path: PathBuf,
 }
 
 impl LoggedOrder {
@@ -156,22 +162,35 @@ impl Writer {
     }
 
     fn append(&mut self, lines: &[u8]) -> io::Result<()> {
-        let mut file = self.file.take().map_or_else(|| self.create(), Ok)?;
-        file.write_all(lines)?;
-        file.sync_data()?;
-        self.file = Some(file);
+        let mut log =
+            self.file.take().filter(LogFile::is_in_place).map_or_else(|| self.create(), Ok)?;
+        if let Err(error) = log.file.write_all(lines) {
+            // Or a full disk would get another empty file for each order.
+            self.file = log.file.metadata().is_ok_and(|it| it.len() == 0).then_some(log);
+            return Err(error);
+        }
+        log.file.sync_data()?;
+        if !log.is_in_place() {
+            return Err(io::Error::other("its file has just been taken away"));
+        }
+        self.file = Some(log);
         Ok(())
     }
 
-    fn create(&self) -> io::Result<File> {
+    fn create(&self) -> io::Result<LogFile> {
         make_folder(&self.folder, Readers::Owner)?;
         let began = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
         let name = format!("{}-{:08x}.jsonl", began.replace(':', ""), rand::random::<u32>());
-        let file = File::options()
-            .append(true)
-            .create_new(true)
-            .mode(0o600)
-            .open(self.folder.join(name))?;
-        File::open(&self.folder)?.sync_all().map(|()| file)
+        let path = self.folder.join(name);
+        let file = File::options().append(true).create_new(true).mode(0o600).open(&path)?;
+        File::open(&self.folder)?.sync_all().map(|()| LogFile { file, path })
+    }
+}
+
+impl LogFile {
+    /// A file that has been deleted, moved or replaced still takes writes, which nobody would find.
+    fn is_in_place(&self) -> bool {
+        let both = self.file.metadata().ok().zip(fs::metadata(&self.path).ok());
+        both.is_some_and(|(ours, named)| (ours.dev(), ours.ino()) == (named.dev(), named.ino()))
     }
 }

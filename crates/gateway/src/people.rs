@@ -91,6 +91,10 @@ impl People {
         self.listed.iter().map(|it| &it.person)
     }
 
+    pub fn named(&self, name: &str) -> Option<&Person> {
+        self.place_of(name).map(|place| &self.listed[place].person)
+    }
+
     /// Returns the token of a new person. One who is listed keeps theirs, on these terms.
     pub fn put(&mut self, person: Person) -> Option<String> {
         if let Some(place) = self.place_of(&person.name) {

@@ -6,7 +6,7 @@ use std::{
     fmt, fs,
     path::{Path, PathBuf},
     process::ExitCode,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -19,6 +19,8 @@ use crate::{
     output::{Output, remark, say},
     tokens_folder::TokensFolder,
 };
+
+const LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 
 /// Give people tokens of their own for the gateway, list them, or revoke one
 #[derive(clap::Args)]
@@ -67,8 +69,9 @@ enum Step {
 #[derive(clap::Args)]
 struct Defaults {
     /// When the token ends: a while from now, or a day or time in UTC, such as 2027-03-08
-    #[arg(long, default_value = "+30d", value_name = "WHEN", value_parser = expiry)]
-    expires: SystemTime,
+    /// [default: +30d, or as before for somebody who is listed]
+    #[arg(long, value_name = "WHEN", value_parser = expiry)]
+    expires: Option<SystemTime>,
     /// Where people reach the gateway
     #[arg(long, default_value = "https://localhost:8400", value_parser = https)]
     url: String,
@@ -97,7 +100,10 @@ impl PeopleCommand {
             Some(Step::Add { name, role, units, defaults }) => {
                 let (role, units) = (role.unwrap_or_default(), units.unwrap_or_default());
                 let terms = Terms { name: &name, role: &role, units: &units };
-                let token = people.put(terms.until(defaults.expires).map_err(|it| anyhow!(it))?);
+                let person = terms.until(|name| defaults.expiry_of(name, &people));
+                let person = person.map_err(|it| anyhow!(it))?;
+                remark_if_expired(&person);
+                let token = people.put(person);
                 people.save()?;
                 match token {
                     Some(token) => say(defaults.link(&token))?,
@@ -105,8 +111,10 @@ impl PeopleCommand {
                 }
             }
             Some(Step::Import { table, links, defaults }) => {
-                let (given, columns) = read_people(&table, defaults.expires)?;
+                let (given, columns) =
+                    read_people(&table, |name| defaults.expiry_of(name, &people))?;
                 remark(columns);
+                given.iter().for_each(remark_if_expired);
                 import(people, given, &links, &defaults)?;
             }
             Some(Step::Revoke { name }) => {
@@ -142,7 +150,19 @@ fn import(mut people: People, given: Vec<Person>, to: &Path, defaults: &Defaults
     ))?)
 }
 
+fn remark_if_expired(person: &Person) {
+    if person.has_expired() {
+        remark(format!("{}'s token has expired. To renew it, give an expiry.", person.name));
+    }
+}
+
 impl Defaults {
+    /// A token is prolonged only by somebody who says so.
+    fn expiry_of(&self, name: &str, people: &People) -> SystemTime {
+        let as_before = || people.named(name).map(Person::expires);
+        self.expires.or_else(as_before).unwrap_or_else(|| SystemTime::now() + LIFETIME)
+    }
+
     fn link(&self, token: &str) -> String {
         format!("{}/#token={token}", self.url)
     }

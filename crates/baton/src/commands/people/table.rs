@@ -40,18 +40,20 @@ pub struct Terms<'a> {
     pub units: &'a str,
 }
 
+/// `expiry_of` is asked about each name whose row gives none.
 pub fn read_people(
     path: &Path,
-    expires: SystemTime,
+    expiry_of: impl Fn(&str) -> SystemTime,
 ) -> Result<(Vec<Person>, ColumnsRead), FileError> {
     let (mut people, mut names) = (Vec::new(), BTreeSet::new());
     let columns = read_table(path, &LAYOUT, |row| {
         let expires = match &*given(row, "expires")? {
-            "" => expires,
-            text => expiry(text).map_err(|why| format!("expires: {why}"))?,
+            "" => None,
+            text => Some(expiry(text).map_err(|why| format!("expires: {why}"))?),
         };
         let (name, role, units) = (&name_of(row)?, &given(row, "role")?, &given(row, "units")?);
-        let person = Terms { name, role, units }.until(expires)?;
+        let person =
+            Terms { name, role, units }.until(|name| expires.unwrap_or_else(|| expiry_of(name)))?;
         if !names.insert(folded(&person.name)) {
             return Err(format!(
                 "name: {name} has a row already. Give each person one, and a name of their own"
@@ -75,7 +77,7 @@ fn given(row: &Row, column: &str) -> Result<String, String> {
 }
 
 impl Terms<'_> {
-    pub fn until(&self, expires: SystemTime) -> Result<Person, String> {
+    pub fn until(&self, expiry_of: impl Fn(&str) -> SystemTime) -> Result<Person, String> {
         let name = self.name.parse::<Name>().map_err(|why| format!("name: {why}"))?.to_string();
         if name.starts_with(['=', '+', '-', '@']) {
             return Err(format!("name: a spreadsheet would take {name} for a formula"));
@@ -96,7 +98,8 @@ impl Terms<'_> {
             _ if is_all || units.is_empty() => None,
             _ => return Err("units: they limit only the role command, so leave them out".into()),
         };
-        let expires_unix_s = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let expires_unix_s =
+            expiry_of(&name).duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         Ok(Person { name, role, units, expires_unix_s })
     }
 }
@@ -150,7 +153,7 @@ mod tests {
     use super::*;
 
     fn terms(role: &str, units: &str) -> Result<(Role, Option<String>), String> {
-        let person = Terms { name: "Ann", role, units }.until(UNIX_EPOCH)?;
+        let person = Terms { name: "Ann", role, units }.until(|_| UNIX_EPOCH)?;
         Ok((person.role, person.units.map(|it| it.to_string())))
     }
 
@@ -171,7 +174,7 @@ mod tests {
         ] {
             assert!(terms(role, units).is_err(), "{role} {units}");
         }
-        assert!(Terms { name: "=1+1", role: "", units: "" }.until(UNIX_EPOCH).is_err());
+        assert!(Terms { name: "=1+1", role: "", units: "" }.until(|_| UNIX_EPOCH).is_err());
     }
 
     #[test]
