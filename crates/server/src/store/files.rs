@@ -63,3 +63,8 @@ pub(super) fn remove_if_there(disk: &dyn Disk, name: &str) -> io::Result<()> {
     disk.remove(name)
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
+
+/// The file that holds the events of this segment's blocks.
+pub(crate) fn events_name(segment: u64) -> String {
+    format!("events-{segment:08}")
+}

@@ -6,7 +6,7 @@ use baton_group::LogRecord;
 use baton_protocol::*;
 
 use super::{
-    backlog::{Backlog, Link},
+    backlog::Backlog,
     blocks::{Blocks, EventsBeside},
     checkpoints::Checkpoints,
     jobs::Jobs,
@@ -19,6 +19,7 @@ use super::{
     opening::needed_from,
     records::{clock::StoredClock, proofs::Proofs, stamps::Stamps},
     retention::Retention,
+    survey::Link,
     votes::VoteLog,
 };
 use crate::{Disk, ServerError};

@@ -21,7 +21,7 @@ use crate::{
     Disk,
     disk::PAGE,
     store::{
-        files::read_if_there,
+        files::{events_name, read_if_there},
         jobs::{Jobs, Task},
         log::{
             Log,
@@ -46,10 +46,6 @@ impl<T: AsRef<[u8]>> Piece<T> {
         let start = u64::from(span.offset).checked_sub(self.offset)? as usize;
         self.bytes.as_ref().get(start..)?.get(..span.len()).filter(|_| segment == self.segment)
     }
-}
-
-pub(crate) fn events_name(segment: u64) -> String {
-    format!("events-{segment:08}")
 }
 
 pub(crate) fn events_number(name: &str) -> Option<u64> {

@@ -1,7 +1,7 @@
 //! Which events are kept beside the log, and what becomes of those that are lost.
 //! `tests/lost_events.rs` has the same with real blocks.
 
-use super::{super::blocks::events::events_name, *};
+use super::{super::files::events_name, *};
 
 const EVENT_BYTES: usize = 2_000;
 
