@@ -832,6 +832,8 @@ The kernel's log shows that, and the clients of another world logged a step of 2
 | 686f891 | 481 | A person with named units tried to rename, lend and board another unit, to erase a shape, to close a region, and to command while the region was halted. | Held. In the halt their own unit's order was refused too, and never applied. Their own person could board another's vehicle. |
 | 686f891 | 482 | The gateway ran as another user, with the service's umask but without systemd, and root added a person. Its disk was then filled. | Held. 13 orders applied and were logged, and 29 were refused. Its files were private, and no token was in its log at the level `trace`. |
 | 686f891 | 480, 482 | An expired person was imported again. The order log was deleted while the gateway ran. | Failed: G1811 and G1812. |
+| 580db254 | 28, 30 | Four servers of a debug build had eight segments each. One was restarted beside a frozen mate, and then killed seven times within 1.2 s of its launch. All were killed twice. Before the second start, one old segment was damaged, one deleted and one overwritten with the next, on three servers. One disk was then rolled back. | Held, in one run. The group waited 1.7 s. Old ticks were watched and recorded right after starts with no gap, each damaged server warned, the old disk was noticed, and all 27 acknowledged entities were there once. |
+| 580db254 | 28 | Three stored worlds of format 10 were each started, stopped and started again. | Held. Each matched what it had stored, and went on. |
 
 ## What no outside check tests
 

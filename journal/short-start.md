@@ -63,3 +63,11 @@ So a start reads up to 16 MiB further for them (`Store::index_owed`). That is al
 - `running_regions_are_never_copied_and_a_halted_one_once_in_a_while` took more than 200 unflushed bytes for a copy, which an opening exceeds. It now asks the segments whether anything at all was copied.
 - The tests of whole servers keep no history beyond `keep_ticks`, so their starts leave little or no backlog. One new test restores old files to have one.
 - Two planted bugs follow lines that were reworded, and `lab/planted/starts.toml` has seven new ones.
+
+## A second reading
+
+A reader who did not write the change found no way to lose a vote, a lock or history, or to take an old disk for a current one.
+
+- The two older tests that changed are as strict. The rig's `open` takes the short start, so the whole reading is now tested only by comparison with it, and through the operators' commands.
+- The new test of whole servers requires silence and then some answer, which may be a refusal. No test has a mate fetch a block that was in the backlog.
+- The runs on real processes are in [the outside runs](outside-runs.md). They had no halted region, no change of seats, no named recorder, no reused segment and no lost write.
