@@ -40,3 +40,8 @@ A gateway with 32 pages took 0.46 cores, so 500 pages may be too many for the ei
 
 - `drivers_divide_the_load_and_one_judge_checks_all_of_it` has a feed too, and its other checks are as they were.
 - `lab/readers/whole` counts a page that it cannot check, and then fails, where it used to raise an error. It no longer checks a view that is still loading. Its density now counts fires, of which its own world has none.
+
+## A second reader's remarks
+
+The lab's check of a density allows 2% unless all its regions have one tick. In a rehearsal it now also allows for spawns, retirements and all 920,000 fed entities, at any time, so it cannot show that those are missing.
+Beyond 1,024 regions the check of a watch compares only two rows of regions and the total, and it no longer demands that some table came within 250 ms. Pages that are still loading are not checked.

@@ -58,6 +58,7 @@ open at format 10.
 - [L1703](L1703-a-seed-hands-a-calm-region-over.md): A seed hands a calm region over
 - [L1932](L1932-the-evacuation-takes-too-much-memory.md): The evacuation's servers take more memory than their bound
 - [L1933](L1933-late-machines-overfill-a-full-link.md): Late machines overfill a link that is really full
+- [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
 - [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack
 - [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked
@@ -705,7 +706,6 @@ open at format 10.
 - [M714](M714-a-liar-backdates-a-change.md): One lying seat backdates a late change of speed
 - [M715](M715-a-liar-moves-a-final-pause.md): A liar can move a pause that was called final
 - [M716](M716-a-paused-world-is-called-stalled.md): A paused, sound world is called stalled
-- [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M718](M718-overtaken-steps-called-unknown.md): The overtaken rest of a change was called unknown
 - [M800](M800-a-late-entry-can-still-get-out.md): Putting off a late change could move one that was confirmed
 - [M801](M801-status-passes-a-group-that-missed-a-pause.md): `baton status` passed a group that played through a pause

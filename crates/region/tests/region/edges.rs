@@ -54,7 +54,15 @@ fn a_release_is_accepted_up_to_each_bound_and_no_further() {
 }
 
 fn restored(change: impl FnOnce(&mut Checkpoint)) -> Result<Region, RestoreError> {
-    let mut land = Land::new(&[eastbound(Person, 5), eastbound(Person, 60)]);
+    restored_in(FORMAT, change)
+}
+
+fn restored_in(
+    format: Format,
+    change: impl FnOnce(&mut Checkpoint),
+) -> Result<Region, RestoreError> {
+    let people = [eastbound(Person, 5), eastbound(Person, 60)];
+    let mut land = Land::with(&people, |charter| charter.format = format);
     land.cut.insert((A, B));
     land.run(7);
     let mut state: Checkpoint = decode(land.history[0][6].checkpoint.as_ref().unwrap()).unwrap();
@@ -104,6 +112,13 @@ fn a_checkpoint_is_restored_up_to_each_bound_and_no_further() {
         assert!(restored(|it| change(it, 0)).is_ok(), "{n}");
         assert!(restored(|it| change(it, 1)).is_err(), "{n}");
     }
+}
+
+#[test]
+fn before_format_11_no_checkpoint_has_more_blocks_than_ticks() {
+    let at =
+        |height| restored_in(Format(10), |it| edit_header(it, |it| it.height = Height(height)));
+    assert!(at(7).is_ok() && at(8).is_err());
 }
 
 #[test]
