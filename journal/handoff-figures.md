@@ -62,3 +62,5 @@ An AMD EPYC of 32 cores ran 2 million entities on 40 servers, with the clients a
 `evacuation-x4` left 29,605 commands unanswered.
 
 The whole exercise missed its aims too. The load causes that, and not the number of servers: with a twentieth of the entities and commands, the same servers took 107 ms, and 338 ms in the same stampede.
+
+Its full-size p99s, in one run each, were 641 ms for a calm handoff, 5,481 in the stampede and 423 beside it, 2,630 for a calm command and 23,444 at the peak. The longest stall was 1,796 ms. Its servers took 135 cores, and the busiest agency sent 461 Mbit/s.

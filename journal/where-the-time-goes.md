@@ -65,3 +65,61 @@ With a million reports a second, 96% of them failed, since each feeder read ever
 ## A fifth question
 
 What do the calm, the peak and the five minutes with reports, recorders and pages take with all of those changes, in the profile that ships?
+
+## After the changes
+
+Each column is one audited run, counted as above by [`lab/rehearsal`](../lab/rehearsal/README.md), and every command was answered. `8fe805de` was built with no LTO, and `71648103` with the profile `dist`.
+The machines were new for each build, so **the two peaks differ mostly in their hosts,** though we did not show that by running both builds on the same ones. The figures are typical, and then the slowest 1%.
+
+| ms | limit | calm, `71648103` | peak, `8fe805de` | peak, `71648103` |
+| --- | --- | --- | --- | --- |
+| **handoff**, outside the stampede | 15 | 63; **338** | 89; 379 | 142; 920 |
+| **handoff**, in the stampede | 15 | | 248; **450** | 411; **965** |
+| transfer, of all | 65 | 113; 388 | 142; 447 | 197; 992 |
+| command | 87 | 181; 471 | 208; 1,095 | 264; 22,125 |
+| *phase:* held at the border. The peaks' are the stampede's | 0 | 0; 0 | 0; 0 | 0; 0 |
+| *phase:* a client has the release | 15 | 48; 259 | 98; 195 | 107; 219 |
+| *phase:* and then the verdict | 50 | 55; 258 | 200; 389 | 342; 945 |
+| *each tick:* half of the groups have finished | 15 | 48; 68 | 69; 200 | 102; 262 |
+| *each tick:* 90% have | 15 | 120; 234 | 113; 299 | 240; 716 |
+| *each tick:* the last has | 15 | 276; 598 | 196; 662 | 665; 1,867 |
+| longest stall beside the liars; the split heals in | | | 597; 798 | 1,980; 1,273 |
+| the median host took; the worst | | 5%; 43% | 4%; 21% | 15%; 41% |
+| servers' cores; the busiest agency's Mbit/s | | 129; 500 | 144; 531 | 127; 572 |
+
+| a voting thread in the first 90% of groups | calm | in the stampede, `8fe805de` | `71648103` |
+| --- | --- | --- | --- |
+| computes | 12% | 15% | 12% |
+| is in the kernel, mostly sending | 3% | 3% | 2% |
+| waits for a core | 28% | 33% | 30% |
+| waits for its host | 3% | 1% | 5% |
+| waits for the disk | 7% | 6% | 7% |
+| waits for peers or the clock | 47% | 43% | 45% |
+
+The calm's shares are only a sample, and do not leave the last groups out. The sampler names a server that cannot lie by its key's file, which has its number within its agency, so it told only 67 apart.
+
+**Why the last were last.** In the calm, the eight last groups were all on the same four machines, three of whose hosts took 31 to 33%. They had no more crossings than the others. In the first peak, 15 of the last 20 had lost a seat to the split or the liars.
+In the second they were on different machines, and seven of the last eight were close together on the map. That points at their one observer, since a driver's host took up to 37%. The commands' tail of 22 s was not traced.
+
+**What stands in the way.** The calm's slowest 1% is 23 times the limit, and the stampede's 30 to 64 times.
+
+1. *A thread waits for a core twice as long as it runs,* on machines that are two thirds busy, since 22 servers wake at the same instants of each tick. A server's cost fell by only [5%](page-faults.md), and its profile is flat.
+2. *Packets* fell by [a fifth to a third](packets.md), and wakes not at all. The floor is about 45 packets a tick, where a server still sends and gets 69 to 87.
+3. *A group with two slow hosts* is as slow as the better of them. Nothing moves a seat off a slow machine.
+4. *A hot destination* takes half of a stampede's time, and a quarter of its work is [packing that needs no region](sketches.md).
+5. *Clients.* One that writes to a region [reads all of its notices](visits.md), on one thread.
+
+## With reports, recorders and pages
+
+These are cuts of `cinderline-field.toml`, with its stampede and no fault, built with no LTO. Each is one run, which passed its audit. Times are typical, and then the slowest 1%.
+
+| | `8fe805de`: 100 s, with recorders, pages and a reader, and drivers of 5 cores | `412b5d87`: 40 s, reports alone, and drivers of 8 cores |
+| --- | --- | --- |
+| reports applied, of a million a second | 20,000 | 860,000 |
+| reports that failed | 96% | 7% |
+| handoff outside the stampede, ms | 206; 890 | 256; 5,946 |
+| in the stampede | 837; 1,381 | 1,221; 2,086 |
+| command | 849; 123,619, and 17% unanswered | 316; 13,313 |
+
+A transfer is up to 50 more. [Visits](visits.md) made the difference in reports. The second run's late groups were neighbours on the map and made their blocks, so their observer was probably late.
+In the first, [the pages](many-pages.md) waited 14 s for a view. A new gateway had the whole world's density in 1.5 s, and a name in 1.6 s.
