@@ -11,7 +11,7 @@ A server that is listed and has no seat is a standby. It may sign one kind of bi
 
 | who | what it does | why |
 | --- | --- | --- |
-| A mate | It counts the time in which its groups commit and it gets no heartbeat. After `standby_s` it signs that each second, for this edition and the present time, if it has the regions' history. | A pause or a halt is not held against a server, and a leaver's replicas are deleted. |
+| A mate | It counts the time in which its groups commit and it gets no heartbeat. After `standby_s` it signs that each second, for this edition and the present time, if it has the regions' history. | A halt, or a pause in which it fell silent, is not held against a server, and a leaver's replicas are deleted. |
 | The standby | It hears the council and its own agency. It waits as long, and begins again whenever it misses the council or many of its agency. It then links to the mates, and sends the council their word and closings. | A dark site comes back, and some of its servers boot late. Only the agency's own standbys are at stake, so nobody else need check this. |
 | A seat of the council | It keeps the bill while f+1 of each group have spoken within 30 s. | A thief of the standby's key can neither choose a group nor save up words. |
 | Every reader | It checks the signatures, and that the amendment holds nothing else. | Retired keys of a council cannot make one up. |

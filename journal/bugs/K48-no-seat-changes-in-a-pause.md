@@ -1,6 +1,6 @@
 # K48. In a pause, no seat changes, no lost disk rejoins and no doubt ends
 
-**State:** open
+**State:** fixed
 
 **Found by.** Reading, when [the council took over the amendments](../council-amendments.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** An adoption and a rejoin are inputs of a block, and each block has a tick.
 
-**Fix.** None was built. It takes blocks with no tick. The store finds blocks by their last ticks, subscriptions and recordings go by ticks, and two headers for one tick prove a fork, so all of those would change.
+**Fix.** [Blocks without ticks](../blocks-without-ticks.md).
 
-**Test.** `a_seat_is_handed_over_in_a_pause` is expected to fail.
+**Test.** `a_seat_is_handed_over_in_a_pause`, and `crates/server/tests/node/nights.rs`.

@@ -30,7 +30,6 @@ open at format 10.
 - [K43](K43-a-moved-council-was-slow-to-enact.md): A council that had just moved did not enact a bill in 20 s
 - [K44](K44-two-dead-seats-stop-every-region.md): Two dead seats of the council stop every region
 - [K45](K45-a-command-waits-for-its-copy.md): A command waits for an unreadable region that has its copy
-- [K48](K48-no-seat-changes-in-a-pause.md): In a pause, no seat changes, no lost disk rejoins and no doubt ends
 - [K49](K49-short-of-cpu.md): Short of CPU, a crew stalls for longer than its bound
 - [K51](K51-a-halted-home-blocks-its-keys.md): A halted region blocks its share of all new keys and removals
 - [K52](K52-a-neglected-border-stays-held.md): A border with a neighbour that did not acknowledge stays held for good
@@ -517,6 +516,7 @@ open at format 10.
 - [K41](K41-two-proposals-and-a-reboot.md): A leader that proposed twice while a mate rebooted halted its group for good
 - [K46](K46-two-slow-runs-that-were-not-traced.md): Two slow runs that were not traced (K46 and K50)
 - [K47](K47-a-gateway-ignored-its-memory.md): A gateway heeded no limit on memory but `ulimit -v`
+- [K48](K48-no-seat-changes-in-a-pause.md): In a pause, no seat changes, no lost disk rejoins and no doubt ends
 - [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change
 - [K64](K64-an-heir-named-in-a-later-round.md): A liar might get the lead back from an heir that a later round had named
 - [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities

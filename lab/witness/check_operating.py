@@ -23,13 +23,13 @@ def check_full_disks(record, complain):
             complain(37, f"none of {list(it['codes'])} stopped, though none could write", it)
 
 
-def check_steps(record, complain):
-    """A server with an empty disk rejoins in a step, and becomes whole in the pause after it."""
-    for it in record["stepped"]:
+def check_rejoins_in_pauses(record, complain):
+    """A server with an empty disk rejoins and becomes whole in a pause."""
+    for it in record["emptied in a pause"]:
         if not it["standings"] or set(it["standings"]) - {"voting", "restoring"}:
-            complain(33, f"after `step 20`, the replicas of {it['name']} are {it['standings']}", it)
+            complain(33, f"in a pause, the replicas of {it['name']} are {it['standings']}", it)
         elif not it["health"].startswith("ok"):
-            complain(33, f"long after `step 20`, {it['name']} says: {it['health']!r}", it)
+            complain(33, f"long into a pause, {it['name']} says: {it['health']!r}", it)
 
 
 def check_status(record, complain):
@@ -74,7 +74,7 @@ def check_lies(record, history, complain):
 def check(record, history, complain):
     check_starts(record, complain)
     check_full_disks(record, complain)
-    check_steps(record, complain)
+    check_rejoins_in_pauses(record, complain)
     check_status(record, complain)
     check_custody(record, history, complain)
     check_lies(record, history, complain)

@@ -442,7 +442,7 @@ def vote_from_a_disk_that_was_rolled_back(record):
 
 def _step(record, standings, health):
     told = {"standings": standings, "health": health}
-    record["stepped"].append({"at": 1, "name": "server-0", **told})
+    record["emptied in a pause"].append({"at": 1, "name": "server-0", **told})
     return 33
 
 

@@ -168,7 +168,7 @@ def empty_disk(stage, rng):
 
 
 def empty_disk_in_a_pause(stage, rng):
-    """clock.md says that `step 20` is enough for it to rejoin. It then fetches its history."""
+    """clock.md says that it rejoins with no tick played. It then fetches its history."""
     server = rng.choice(stage.world.servers)
     if stage.change_clock("pause"):
         stood = dict(stage.ticks)
@@ -180,14 +180,12 @@ def empty_disk_in_a_pause(stage, rng):
             lambda: _has_caught_up(stage, server, stood),
             in_a_pause=True,
         )
-        time.sleep(2)
-        if stage.change_clock("step 20"):
-            time.sleep(REJOIN_S)
-            standings = server.standings()
-            ends = time.monotonic() + SLOW_S - REJOIN_S
-            while not (page := server.page("healthz")).startswith("ok") and time.monotonic() < ends:
-                time.sleep(0.3)
-            stage.record.add("stepped", name=server.name, standings=standings, health=page)
+        time.sleep(2 + REJOIN_S)
+        standings = server.standings()
+        ends = time.monotonic() + SLOW_S - REJOIN_S
+        while not (page := server.page("healthz")).startswith("ok") and time.monotonic() < ends:
+            time.sleep(0.3)
+        stage.record.add("emptied in a pause", name=server.name, standings=standings, health=page)
 
 
 def every_disk_in_turn(stage, rng):

@@ -221,7 +221,11 @@ impl Submitter<'_> {
         let regions = step.amendment.closings_needed(edition);
         let streams = regions.iter().map(|region| self.client.subscribe(*region, None));
         let streams = streams.collect::<Result<Vec<_>, _>>()?;
-        let closings = streams.into_iter().map(|blocks| self.closing(edition, &blocks));
+        let closings = regions.iter().zip(streams).map(|(region, blocks)| {
+            let is_present = |it: &Arc<Commit>| it.header.edition >= edition.roster_since(*region);
+            let surveyed = self.client.closing(*region).filter(is_present);
+            surveyed.map_or_else(|| self.closing(edition, &blocks), Ok)
+        });
         Ok(step.clone().into_bill(closings.collect::<Result<_>>()?))
     }
 

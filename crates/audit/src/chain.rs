@@ -1,4 +1,6 @@
 //! One region's certified headers: each under a quorum, each on its parent, every tick once (P4).
+//!
+//! Readers are not sent the blocks without ticks, so heights may be left out between a parent and its child.
 
 use std::collections::VecDeque;
 
@@ -83,8 +85,9 @@ impl Chain {
         let (header, head) = (&commit.header, self.head());
         let site = Site::at(header.region, header.first_tick);
         if let Err(error) = proof {
-            let is_next = header.height == head.height.next();
-            if is_next && header.edition != head.next_edition {
+            let idled = idled_between(world, &head, header);
+            let is_next = header.height == head.height.next().plus(idled);
+            if is_next && !may_lead_to(head.next_edition, idled, header.edition) {
                 report_false(commit, error, log);
             } else {
                 report_unproven(commit, error, log);
@@ -148,22 +151,38 @@ impl Chain {
     }
 }
 
+/// How many blocks without ticks lie between the two, if the header follows the head by its ticks.
+fn idled_between(world: &World, head: &Link, header: &Header) -> u32 {
+    let may_idle = header.first_tick == head.last_tick.next()
+        && world.edition_named(head.next_edition).is_some_and(Edition::plays_format11);
+    if may_idle { header.height.since(head.height.next()) } else { 0 }
+}
+
+/// Each block without ticks may have gone on by one edition.
+fn may_lead_to(from: EditionId, idled: u32, to: EditionId) -> bool {
+    to >= from && u32::from(to.0 - from.0) <= idled
+}
+
 fn misfit(world: &World, header: &Header, head: &Link) -> Option<Breach> {
     // A recording may end before it has the last amendment that a region adopts.
     let next = world.edition_named(header.next_edition());
     let adopts_another =
         header.amending.adopted().zip(next).is_some_and(|(hash, next)| hash != next.hash());
     // Terms go on by one edition at a time, and never fall behind the seats.
-    let terms = head.next_terms;
-    let has_other_terms = header.terms() != terms
+    let (terms, idled) = (header.terms(), idled_between(world, head, header));
+    let has_other_terms = !may_lead_to(head.next_terms, idled, terms)
+        || terms < header.edition
         || !(terms.max(header.next_edition())..=terms.next()).contains(&header.next_terms());
-    if header.height > head.height.next() || header.first_tick > head.last_tick.next() {
+    if header.height > head.height.next().plus(idled) || header.first_tick > head.last_tick.next() {
         Some(Breach::TickGap)
     } else if header.first_tick <= head.last_tick {
         Some(Breach::Rewind)
     } else if header.parent != head.hash {
         Some(Breach::BrokenParent)
-    } else if header.edition != head.next_edition || adopts_another || has_other_terms {
+    } else if !may_lead_to(head.next_edition, idled, header.edition)
+        || adopts_another
+        || has_other_terms
+    {
         Some(Breach::WrongEdition)
     } else if !(header.first_tick..header.first_tick.plus(BLOCK_TICKS_MAX))
         .contains(&header.last_tick)

@@ -159,8 +159,10 @@ impl Replay {
 
     /// Goes on by the terms of the next block, which has been verified.
     pub fn follow(&mut self, edition: EditionId) {
-        let before = std::mem::replace(&mut self.edition, edition);
-        if before != edition {
+        // Blocks without ticks may have taken several, one after another.
+        while self.edition != edition {
+            let before = self.edition;
+            self.edition = edition.min(before.next());
             self.reopen_budgets(before);
         }
     }

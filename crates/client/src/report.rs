@@ -61,6 +61,11 @@ impl Report {
         mut status: ServerStatus,
         verifier: &mut Verifier,
     ) -> Self {
+        // The verifier keeps them. A liar's first false one ends the work.
+        _ = status.closings.iter().try_for_each(|it| match verifier.would_close(&it.header) {
+            true => verifier.commit(it),
+            false => Ok(()),
+        });
         status.replicas.retain(|ReplicaStatus { region, .. }| {
             verifier.world().has_region(*region)
                 && verifier.open_servers(*region).any(|it| it == server)
@@ -124,6 +129,7 @@ mod tests {
             council: None,
             caught_up_ticks: 0,
             has_second_store: true,
+            closings: Vec::new(),
             evidence: Vec::new(),
             full_links: Vec::new(),
         };
@@ -150,6 +156,7 @@ mod tests {
             council: None,
             caught_up_ticks: 0,
             has_second_store: true,
+            closings: Vec::new(),
             evidence,
             full_links,
         };
@@ -167,6 +174,7 @@ mod tests {
             council: None,
             caught_up_ticks: 0,
             has_second_store: true,
+            closings: Vec::new(),
             evidence,
             full_links,
         };

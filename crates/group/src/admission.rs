@@ -23,6 +23,8 @@ pub(crate) struct Admission {
     fence: Fence,
     nonce: Hash,
     pub is_nonce_committed: bool,
+    /// Whether no tick is near, so that the group makes only the blocks that it is asked for.
+    pub is_idle: bool,
     /// The mates that have said that they remember their votes, and whether they are more than f.
     survivors: BTreeSet<Seat>,
     is_backed: bool,
@@ -42,6 +44,7 @@ impl Admission {
             fence,
             nonce,
             is_nonce_committed: false,
+            is_idle: false,
             survivors: BTreeSet::new(),
             is_backed: false,
             replied: BTreeSet::new(),
@@ -89,9 +92,10 @@ impl Admission {
     }
 
     /// What we wait for the group to commit. A trusted disk asks until it has rejoined, since the
-    /// answers tell it whom it may follow.
+    /// answers tell it whom it may follow. So does any in a pause, for the block that must follow its nonce.
     pub fn request(&self, seat: Seat) -> Option<Rejoin> {
-        let is_asking = self.guides().is_some() || (self.must_rejoin() && !self.is_nonce_committed);
+        let is_asking = self.guides().is_some()
+            || (self.must_rejoin() && (self.is_idle || !self.is_nonce_committed));
         (self.caught_up && is_asking).then_some(Rejoin { seat, nonce: self.nonce })
     }
 
@@ -122,6 +126,9 @@ impl Admission {
             self.fence = Fence::Above(height);
             turn.outbox.log(LogRecord::Fence(self.fence));
             turn.outbox.took(Path::Rejoined);
+            if inputs.ticks.is_empty() {
+                turn.outbox.took(Path::RejoinedWithoutTicks);
+            }
         }
         self.is_nonce_committed |= inputs.rejoins.contains(&ours);
     }

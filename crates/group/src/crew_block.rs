@@ -38,6 +38,10 @@ impl CrewHeader {
         }
     }
 
+    pub fn has_ticks(&self) -> bool {
+        self.first_tick <= self.last_tick
+    }
+
     /// What votes name. If there is one part, it is the hash of that part's header.
     pub fn hash(&self) -> Hash {
         self.tree.root()
@@ -86,7 +90,9 @@ impl CrewBlock {
     /// Whether its parts have one builder and lead to one edition, and no region falls behind. One that
     /// did could not get to a pause at which its siblings stand, since they have no tick left to play.
     pub fn is_coherent(&self) -> bool {
-        let shared = |part: &Arc<Block>| (part.header.leader, part.header.next_edition());
+        let shared = |part: &Arc<Block>| {
+            (part.header.leader, part.header.next_edition(), part.header.has_ticks())
+        };
         let mut level =
             self.parts.iter().filter(|it| it.header.first_tick == self.header.first_tick);
         self.parts.is_sorted_by(|a, b| shared(a) == shared(b))

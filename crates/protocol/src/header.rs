@@ -12,7 +12,7 @@ pub struct Header {
     pub edition: EditionId,
     pub region: RegionId,
     pub height: Height,
-    /// The previous header's hash; zero at height 1.
+    /// The hash of the last header before it that [has ticks](Header::has_ticks), or zero if none has.
     pub parent: Hash,
     /// Who leads the next height. That is the block's builder, unless it has handed over.
     pub leader: Seat,
@@ -76,6 +76,13 @@ impl BorshDeserialize for Header {
 }
 
 impl Header {
+    /// While no tick is due, a group rejoins and changes seats by blocks without ticks. Such a block begins
+    /// at the tick after its last, has no events, and is nobody's parent. So readers are never sent one, and
+    /// see only that some heights are left out.
+    pub fn has_ticks(&self) -> bool {
+        self.first_tick <= self.last_tick
+    }
+
     /// The edition of the next block.
     pub fn next_edition(&self) -> EditionId {
         if self.amending.adopted().is_some() { self.edition.next() } else { self.edition }
@@ -106,6 +113,13 @@ impl Header {
         self.region == other.region
             && (self.height == other.height || share_a_tick)
             && self != other
+    }
+}
+
+impl Hashed<Header> {
+    /// What the next block names as its parent.
+    pub fn next_parent(&self) -> Hash {
+        if self.has_ticks() { self.hash() } else { self.parent }
     }
 }
 

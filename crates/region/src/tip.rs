@@ -9,7 +9,7 @@ pub struct Tip {
     pub edition: EditionId,
     pub height: Height,
     pub tick: Tick,
-    /// Its header's hash; zero at genesis.
+    /// What the next block names as its parent; zero at genesis.
     pub hash: Hash,
     /// Who built it; the region's first leader at genesis.
     pub leader: Seat,
@@ -32,7 +32,7 @@ impl Tip {
 
     pub(crate) fn after(header: &Hashed<Header>) -> Self {
         let Header { height, last_tick: tick, leader, checkpoint, amending, .. } = **header;
-        let (edition, hash) = (header.next_edition(), header.hash());
+        let (edition, hash) = (header.next_edition(), header.next_parent());
         Self { edition, height, tick, hash, leader, checkpoint, amending }
     }
 }

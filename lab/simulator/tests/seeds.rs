@@ -341,6 +341,9 @@ fn servers_agree_on_the_clock_and_vote_after_long_storms_in_which_seats_change_t
     ] {
         assert!(counts[&format!("seen.{name}")] > 0, "{name} never happened");
     }
+    for name in ["path.RejoinedWithoutTicks", "path.AdoptedWithoutTicks"] {
+        assert!(counts[name] > 0, "{name} never happened");
+    }
 }
 
 #[test]

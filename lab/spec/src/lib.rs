@@ -12,6 +12,7 @@ pub mod counter;
 pub mod final_pause;
 pub mod handoff;
 pub mod height;
+pub mod idle;
 pub mod late_init;
 pub mod notices;
 pub mod old_disk;

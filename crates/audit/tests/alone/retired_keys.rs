@@ -112,6 +112,26 @@ fn terms_that_skip_an_edition_go_back_or_fall_behind_the_seats_are_a_breach() {
     }
 }
 
+#[test]
+fn each_height_that_is_left_out_may_have_adopted_one_edition_and_no_more() {
+    let story = retiring(20, 2);
+    for (left_out, edition, is_breach) in [(0, 1, true), (1, 1, false), (1, 2, true), (2, 2, false)]
+    {
+        let last = story.block(WEST, END).header().clone();
+        let (height, parent, tick) =
+            (last.height.plus(1 + left_out), last.hash(), last.last_tick.next());
+        let edition = EditionId(edition);
+        let header = Header { edition, height, parent, first_tick: tick, last_tick: tick, ..*last };
+        let entries =
+            [story.entries(), vec![Entry::Block(story.certify(header, vec![Vec::new()]))]];
+        assert_eq!(
+            audited(&story, &entries.concat()).has(Breach::WrongEdition),
+            is_breach,
+            "{left_out}"
+        );
+    }
+}
+
 /// It may be the block of a round that failed.
 #[test]
 fn a_custody_rests_on_no_block_of_a_changed_roster_that_has_no_child() {

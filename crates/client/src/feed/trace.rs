@@ -16,8 +16,7 @@ use crate::{
 /// The hashes of headers that follow one another.
 #[derive(Default)]
 struct Chain {
-    first: Height,
-    hashes: Vec<Hash>,
+    hashes: Vec<(Height, Hash)>,
     ticks: Range<Tick>,
 }
 
@@ -45,9 +44,9 @@ impl Tracer {
     }
 
     pub fn has_proven(&self, header: &Hashed<Header>) -> bool {
-        let Chain { first, hashes, .. } = &self.proven;
-        let index = header.height.0.checked_sub(first.0);
-        index.and_then(|it| hashes.get(it as usize)) == Some(&header.hash())
+        let hashes = &self.proven.hashes;
+        let index = hashes.binary_search_by_key(&header.height, |(height, _)| *height);
+        index.is_ok_and(|it| hashes[it].1 == header.hash())
     }
 
     /// Takes any header that a replica has sent. Returns whether that has proven a chain.
@@ -65,17 +64,14 @@ impl Tracer {
             return false;
         };
         source.on_block(now, header, servers);
-        let follows = chain.hashes.last().is_none_or(|last| *last == header.parent);
+        let follows = chain.hashes.last().is_none_or(|(_, last)| *last == header.parent);
         if !follows || !(header.first_tick..=header.last_tick).contains(&chain.ticks.end) {
             return false;
         }
         if servers.world().edition().roster_age(header.region, header.edition)
             == RosterAge::Outlived
         {
-            if chain.hashes.is_empty() {
-                chain.first = header.height;
-            }
-            chain.hashes.push(header.hash());
+            chain.hashes.push((header.height, header.hash()));
             chain.ticks.end = header.last_tick.next();
             return false;
         }

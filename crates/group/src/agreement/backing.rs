@@ -29,11 +29,11 @@ impl Backing {
         self.bound.0 = tip;
     }
 
-    /// We begin to vote at this height, after the tick `tip`.
-    pub fn on_voting(&mut self, height: Height, tip: Tick) {
+    /// We begin to vote at this height, after the tick `tip`. Every block above `idled` has had a tick.
+    pub fn on_voting(&mut self, height: Height, tip: Tick, idled: Height) {
         if self.bound.0 < self.forgotten && self.forgotten <= height {
-            // Every height since has added a tick, and a block may stand on one other that lost.
-            let tip_then = tip.minus(height.since(self.forgotten));
+            // A block may stand on one other that lost.
+            let tip_then = tip.minus(height.since(self.forgotten.max(idled.next())));
             self.bound = (self.forgotten, self.bound.1.max(tip_then.plus(2 * BLOCK_TICKS_MAX)));
         }
     }
@@ -45,5 +45,21 @@ impl Backing {
 
     pub fn may_pass(&self, tick: Tick) -> bool {
         self.remembered.max(self.forgotten()) > tick
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heights_without_ticks_do_not_lower_the_bound_on_forgotten_blocks() {
+        let bound = |idled| {
+            let mut backing = Backing::default();
+            backing.forget_up_to(Height(100));
+            backing.on_voting(Height(300), Tick(1_000), Height(idled));
+            backing.forgotten().0 - 2 * BLOCK_TICKS_MAX
+        };
+        assert_eq!([0, 249, 299].map(bound), [800, 950, 1_000]);
     }
 }

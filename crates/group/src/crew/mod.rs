@@ -23,7 +23,7 @@ use crate::{
     peers::{Peers, TimingEstimate},
     replica::Replica,
     tuning::{CLOCK_READING_LASTS, CURRENT_WITHIN, DISTANT},
-    turn::{Context, Timeouts, Turn},
+    turn::{Context, Timeouts, Timetable, Turn},
 };
 
 pub struct Crew {
@@ -106,6 +106,13 @@ impl Crew {
     /// Its regions' newest blocks, committed or locked, that go beyond this tick.
     pub fn frontiers_beyond(&self, tick: Tick) -> impl Iterator<Item = Frontier> {
         self.replicas().flat_map(move |replica| replica.frontiers_beyond(tick))
+    }
+
+    /// Whether no tick is near, and it hears enough mates to make a block without ticks.
+    pub fn can_idle(&self, now: Moment) -> bool {
+        let timetable = Timetable::new(&self.me.schedule, self.timing);
+        timetable.is_far_off(self.state.patch.next_tick(), now)
+            && self.unheard.len() <= self.me.world.f()
     }
 
     /// Whether its mates are so far away that it pays to save a hop between them.

@@ -2,13 +2,20 @@
 //!
 //! The requests are not signed, so we keep one for each mate: its own, or one that it forwards. A
 //! block has room for them all, and no liar can displace what an honest mate has given the leader.
+//!
+//! In a pause each request costs a block, so they are rationed. Only a seat's own count, or a liar could use up
+//! another's ration.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::*;
 
 use super::wait::{Review, Wait};
-use crate::{member::Role, turn::Turn};
+use crate::{
+    member::{Member, Role},
+    tuning::{IDLE_BLOCKS_FREE, IDLE_WAIT_LEAST, IDLE_WAIT_MAX},
+    turn::Turn,
+};
 
 #[derive(Default)]
 pub(crate) struct Rejoins {
@@ -20,6 +27,8 @@ pub(crate) struct Rejoins {
     pub ours: Option<Rejoin>,
     /// The one request that we will blame the leader for leaving out, until a block holds it.
     backed: Option<(Rejoin, Wait)>,
+    /// How many blocks each sender has caused since the last tick, and when it may have the next.
+    rations: BTreeMap<Role, (usize, Moment)>,
 }
 
 impl Rejoins {
@@ -50,8 +59,39 @@ impl Rejoins {
             && lost.count() >= f
     }
 
-    pub fn waiting(&self) -> Vec<Rejoin> {
-        self.ours.into_iter().chain(self.waiting.values().map(|(rejoin, _)| *rejoin)).collect()
+    /// More wait than fit only while seats change hands. The rest go in the next block.
+    pub fn for_block(&self, me: &Member, taken: &[Rejoin]) -> Vec<Rejoin> {
+        let all = self.ours.into_iter().chain(self.waiting.values().map(|(rejoin, _)| *rejoin));
+        all.filter(|it| !taken.contains(it)).take(me.world.group_size()).collect()
+    }
+
+    fn first_hand(&self) -> impl Iterator<Item = (Role, (Rejoin, Moment))> {
+        let all = self.waiting.iter().map(|(from, held)| (*from, *held));
+        all.filter(|(from, (rejoin, _))| Some(rejoin.seat) == from.seat())
+    }
+
+    fn ration(&self, from: Role) -> (usize, Moment) {
+        self.rations.get(&from).copied().unwrap_or_default()
+    }
+
+    /// From when some request is worth a block without ticks.
+    pub fn due(&self) -> Option<Moment> {
+        let theirs = self.first_hand().map(|(from, _)| self.ration(from).1);
+        theirs.chain(self.ours.map(|_| Moment(0))).min()
+    }
+
+    /// Charges a block without ticks to all who were due one. That includes those that it leaves out, since
+    /// a liar that leads would otherwise leave out its own request for ever.
+    pub fn charge(&mut self, turn: &Turn, inputs: &Inputs) {
+        if !inputs.ticks.is_empty() {
+            return self.rations.clear();
+        }
+        let askers = self.first_hand().map(|(from, _)| (from, self.ration(from)));
+        for (from, (had, _)) in Vec::from_iter(askers.filter(|(_, (_, due))| *due <= turn.now)) {
+            let beyond = had.checked_sub(IDLE_BLOCKS_FREE * turn.me.world.group_size());
+            let wait = beyond.map(|it| (IDLE_WAIT_LEAST * (1 << it.min(16))).min(IDLE_WAIT_MAX));
+            self.rations.insert(from, (had + 1, turn.now + wait.unwrap_or_default()));
+        }
     }
 
     pub fn on_commit(&mut self, inputs: &Inputs) {
@@ -71,9 +111,7 @@ impl Rejoins {
         inputs: &Inputs,
     ) -> Option<Rejoin> {
         if self.backed.is_none() {
-            let first_hand =
-                self.waiting.iter().filter(|(from, (rejoin, _))| Some(rejoin.seat) == from.seat());
-            let oldest = first_hand.map(|(_, held)| *held).min_by_key(|(_, since)| *since);
+            let oldest = self.first_hand().map(|(_, held)| held).min_by_key(|(_, since)| *since);
             self.backed = oldest.map(|(rejoin, since)| (rejoin, Wait::Since(since)));
         }
         let (rejoin, wait) = self.backed.as_mut()?;

@@ -6,6 +6,7 @@
 
 mod assembly;
 mod blocks;
+mod idling;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -202,7 +203,8 @@ impl Patch {
             // The seat's earlier votes are on another disk, or on its last holder's.
             _ => height.minus(1),
         });
-        logged_votes.backing.on_voting(height, self.next_tick.minus(1));
+        let idled = anchor.running.as_ref().map_or(height, |it| it.chain.idled());
+        logged_votes.backing.on_voting(height, self.next_tick.minus(1), idled);
     }
 
     /// The last tick that we remember backing, and the last that we may have forgotten. Any sibling may

@@ -1,21 +1,16 @@
-//! What the last tick of a block does if the block adopts an amendment.
+//! What new terms do to the commands that wait. A block that takes them does it in its last tick, or
+//! leaves it to the next tick if it has none.
 
-use baton_protocol::Edition;
+use baton_protocol::{Edition, EditionId};
 
 use super::Execution;
 
 impl Execution<'_> {
-    /// Ends the waits of the commands that a retired key has signed.
-    pub(super) fn dismiss_retired_keys(&mut self, next: &Edition) {
-        let adopted = self.edition;
-        for agency in adopted.agency_ids().filter(|it| next.has_changed_key(*it, adopted.id())) {
+    /// Ends the waits of the commands that were signed by a key which has been retired since `before`.
+    pub(super) fn dismiss_retired_keys(&mut self, before: EditionId, after: &Edition) {
+        for agency in after.agency_ids().filter(|it| after.has_changed_key(*it, before)) {
             let dismissed = self.state.registry.waiting.take_of_agency(agency);
             self.answer_missed(dismissed);
         }
-    }
-
-    pub(super) fn take_up_terms(&mut self, next: &Edition) {
-        self.state.population.make_room_for(next);
-        self.state.accounts.adopt([self.edition, next], self.state.population.holdings());
     }
 }

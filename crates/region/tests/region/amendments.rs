@@ -50,6 +50,17 @@ fn the_clerk_enacts_nothing_that_has_not_been_enacted() {
     }
 }
 
+#[test]
+fn a_block_has_a_tick_if_it_goes_ahead_or_its_edition_is_older_than_format_11() {
+    for (format, is_ahead) in [(Format(10), false), (FORMAT, true)] {
+        let fixture = fixture(&[], |charter| charter.format = format);
+        let mut region = restore(&fixture, B, &fixture.genesis[B.index()]);
+        region.stage(Seat(0), &quiet()).unwrap();
+        assert!(!is_ahead || region.pin());
+        assert_eq!(region.stage(Seat(0), &Inputs::default()).err(), Some(InvalidBlock::Ticks));
+    }
+}
+
 /// A vote that is cast ahead skips the checks of a bill, and names its parent's edition.
 #[test]
 fn no_step_goes_ahead_and_nothing_goes_ahead_of_an_adoption() {

@@ -100,6 +100,32 @@ fn a_command_that_waits_for_its_entity_does_not_outlive_its_key() {
 }
 
 #[test]
+fn a_key_that_is_retired_without_a_tick_loses_its_waiting_commands_in_the_next() {
+    let mut land = Land::new(&[eastbound(Kind::Vehicle, 5)]);
+    let (until, action) = (land.now.plus(10), Action::Retire);
+    let command = land.command(Order::Awaiting { id: FIRST, from: A, until, action });
+    land.queue(B, 0, 1, &command);
+    land.run(1);
+    let rekey = Clause::Rekey { agency: AgencyId(0), key: SecretKey::from_seed([60; 32]).public() };
+    let amendments = [land.enact(&[rekey]), land.enact(&[admission()])];
+    let region = &mut land.regions[B.index()];
+    let played = region.tip();
+    for amendment in amendments {
+        let inputs = Inputs { amending: Some(AmendingStep::Adopt(amendment)), ..Inputs::default() };
+        let staged = region.stage(Seat(0), &inputs).unwrap();
+        assert_eq!((staged.header.parent, staged.header.last_tick), (played.hash, played.tick));
+        assert!(decode::<Changes>(&staged.changes).unwrap().is_empty() && !region.pin());
+        region.commit();
+    }
+    let next = region.stage(Seat(0), &block([TickInputs::default()])).unwrap();
+    assert_eq!((next.header.parent, next.header.terms()), (played.hash, EditionId(2)));
+    let missed = Outcome::TryAgain(Obstacle::Missed);
+    let is_dismissal =
+        |it: &Event| matches!(it, Event::Answered { outcome, .. } if *outcome == missed);
+    assert!(decode::<Changes>(&next.changes).unwrap()[0].iter().any(is_dismissal));
+}
+
+#[test]
 fn a_borrowers_command_does_not_apply_again_once_it_is_the_heir() {
     let mut land = Land::new(&[]);
     land.adopt(land.enact(&[admission()]), &[A, B, C, D]);

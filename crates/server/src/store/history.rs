@@ -4,7 +4,7 @@
 //! three things: what the backfill asks for, whether a client is told to wait or that a tick is gone, and
 //! whether the server tells its operator that another disk may be replaced.
 
-use std::{ops::Bound, sync::Arc};
+use std::{iter::successors, ops::Bound, sync::Arc};
 
 use baton_group::{Decided, History};
 use baton_protocol::*;
@@ -76,9 +76,10 @@ impl<'a> HistoryReader<'a> {
 
     /// A packed [`Run`] from the block that holds a tick. It stops short of a block that is missing or too long.
     pub fn run(self, region: RegionId, from: Tick) -> Option<Bytes> {
-        let first = self.holdings(region)?.chain.height_at(from).ok()?;
+        let chain = self.holdings(region)?.chain;
+        let ticks = successors(Some(from), |tick| chain.after_block_at(*tick));
         let (mut blocks, mut room, began) = (Vec::new(), RUN_BYTES_MAX, self.reads());
-        for height in (0..RUN_BLOCKS_MAX as u32).map(|n| first.plus(n)) {
+        for height in ticks.map_while(|tick| chain.height_at(tick).ok()).take(RUN_BLOCKS_MAX) {
             let may_fit = self.reads() - began < RUN_READS_MAX
                 && self.logged_bytes(region, height).is_some_and(|bytes| bytes <= room);
             let stored = may_fit.then(|| self.blocks.stored(self.log, region, height)).flatten();
@@ -88,6 +89,11 @@ impl<'a> HistoryReader<'a> {
         }
         let (last, _) = self.blocks.logged(self.log, region, blocks.last()?.0.height)?;
         Some(Run::pack_stored(self.world, &blocks, &last.commit))
+    }
+
+    /// The height of the parent that a block at this height would have, if we can tell.
+    pub fn played_below(self, region: RegionId, height: Height) -> Option<Height> {
+        self.blocks.chains().get(&region)?.played_below(height)
     }
 
     /// What a block's commit takes in the log, which is known without reading it.

@@ -99,7 +99,10 @@ impl Previews {
             }
             _ => return,
         }
-        let backed = crew.executed(value).map(|(header, parts)| Backed { anchor, header, parts });
+        let backed = crew
+            .executed(value)
+            .filter(|(header, _)| header.has_ticks())
+            .map(|(header, parts)| Backed { anchor, header, parts });
         self.backed.extend(backed);
     }
 

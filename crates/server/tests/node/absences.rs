@@ -30,7 +30,6 @@ fn the_last_ticks_are_kept_though_every_holder_in_turn_jumps_to_a_checkpoint_dur
 }
 
 #[test]
-#[should_panic(expected = "known issue K48")]
 fn a_seat_is_handed_over_in_a_pause() {
     let mut crews = Crews::new();
     crews.change(ClockChange::Pause);
@@ -40,5 +39,5 @@ fn a_seat_is_handed_over_in_a_pause() {
     crews.switch_on(SPARE);
     crews.run_ms(10_000);
     assert_eq!(crews.node(5).world().edition().id(), EditionId(1));
-    assert!(crews.replica(SPARE, ABROAD).is_seated, "known issue K48: it waits for a tick");
+    assert!(crews.replica(SPARE, ABROAD).is_seated);
 }

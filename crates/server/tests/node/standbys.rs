@@ -91,6 +91,19 @@ fn a_server_that_is_off_during_a_pause_keeps_its_seats() {
 }
 
 #[test]
+fn a_server_that_died_before_a_pause_is_replaced_in_it() {
+    let mut crews = with_standby();
+    crews.switch_off(DEAD);
+    crews.run_ms(WAIT_MS / 2);
+    crews.change(ClockChange::Pause);
+    crews.run_ms(1_000);
+    let ticks = crews.ticks();
+    crews.run_ms(WAIT_MS + 5_000);
+    assert_votes(&crews, SPARE, ABROAD);
+    assert_eq!(crews.ticks(), ticks);
+}
+
+#[test]
 fn a_server_that_only_the_standby_and_one_mate_miss_keeps_its_seats() {
     let mut crews = with_standby();
     crews.run_linking(3 * WAIT_MS, |from, to| from != DEAD || ![SPARE, 5].contains(&to));

@@ -259,7 +259,10 @@ impl Strategy for Forge {
             // Our own proposal's header, with inputs that it does not name.
             Message::Outline(proposed) if scene.roll(4) == 0 => {
                 let mut parts = Vec::from_iter(proposed.parts().iter().map(|it| (**it).clone()));
-                parts.iter_mut().rev().find_map(|part| part.outline.ticks[0].commands.pop())?;
+                parts
+                    .iter_mut()
+                    .rev()
+                    .find_map(|part| part.outline.ticks.first_mut()?.commands.pop())?;
                 let proposed = CrewOutline::new(parts, proposed.bytes);
                 let frame = frame_of(envelope.region, [Message::Outline(Arc::new(proposed))]);
                 scene.send_forgery(to, Check::OutlineHash.into(), frame);

@@ -17,7 +17,7 @@ pub struct Chains<'a>(Vec<Chain<'a>>);
 
 #[derive(Default)]
 struct Chain<'a> {
-    /// From height 1.
+    /// From the first. Blocks without ticks are not among them, so heights may be left out.
     headers: Vec<&'a Header>,
     /// From tick 1.
     events: Vec<Vec<Event>>,
@@ -36,6 +36,15 @@ impl<'a> Chains<'a> {
         let healed = record.healed();
         for header in commits.iter().map(|commit| &*commit.header) {
             let ours = chains.at_height(header.region, header.height.0);
+            // A checkpoint's proof may be a block without ticks, which names the last that has some.
+            if !header.has_ticks() && ours.is_none() {
+                let parent = chains
+                    .at_tick(header.region, header.last_tick)
+                    .filter(|_| header.parent != Hash::ZERO);
+                let follows = parent.is_none_or(|it| header.parent.0 == hash(Domain::Header, it));
+                verdict.case(Promise::OneChain, follows, || format!("{} forks", place(header)));
+                continue;
+            }
             // Only what came after the faults may be beyond the final history.
             if ours.is_some() || header.first_tick <= healed {
                 let same = ours == Some(header);
@@ -56,7 +65,8 @@ impl<'a> Chains<'a> {
     }
 
     pub fn at_height(&self, region: RegionId, height: u32) -> Option<&'a Header> {
-        self.0.get(region.index())?.headers.get((height as usize).checked_sub(1)?).copied()
+        let headers = &self.0.get(region.index())?.headers;
+        Some(headers[headers.binary_search_by_key(&height, |it| it.height.0).ok()?])
     }
 
     pub fn at_tick(&self, region: RegionId, tick: Tick) -> Option<&'a Header> {
@@ -84,7 +94,7 @@ impl<'a> Chain<'a> {
         for block in line.into_iter().rev() {
             let header = &**block.header();
             let changes: Changes = borsh::from_slice(&block.changes).unwrap_or_default();
-            let follows = header.height.0 as usize == chain.headers.len() + 1
+            let follows = header.height.0 > chain.headers.last().map_or(0, |it| it.height.0)
                 && header.first_tick.0 as usize == chain.events.len() + 1
                 && header.last_tick.0 as usize == chain.events.len() + changes.len();
             if !follows {

@@ -9,6 +9,7 @@ mod disks;
 mod final_pause;
 mod handoff;
 mod height;
+mod idle;
 mod notices;
 mod old_disk;
 mod recorders;

@@ -10,6 +10,7 @@ fn account(replicas: Vec<ReplicaStatus>, evidence: Vec<Evidence>) -> Response {
         council: None,
         caught_up_ticks: 0,
         has_second_store: true,
+        closings: Vec::new(),
         replicas,
         evidence,
         full_links: Vec::new(),

@@ -176,7 +176,12 @@ impl ClientService {
         };
         let mut replicas = Vec::from_iter(crews.iter().flat_map(Crew::statuses).map(status));
         replicas.sort_by_key(|status| status.region);
+        let unread = |it: &ReplicaStatus| {
+            let closing = services.verifier.closing_commit(it.region);
+            closing.filter(|closing| closing.header.first_tick > it.tick).cloned()
+        };
         ServerStatus {
+            closings: replicas.iter().filter_map(unread).collect(),
             server: services.me,
             replicas,
             council: control.council_standing(&services.world),

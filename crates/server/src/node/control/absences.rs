@@ -61,8 +61,8 @@ impl Absences {
         std::mem::replace(&mut self.absent, absent) != self.absent
     }
 
-    /// The members of those of our groups that have not committed lately. In a pause a server may be off on
-    /// purpose, and a group that has halted cannot hand over a seat.
+    /// The members of those of our groups that have not committed lately. A group that has halted cannot hand
+    /// over a seat. In a pause a server may be off on purpose, so only a silence that began earlier counts.
     fn stalled_mates(
         &mut self,
         now: Moment,
@@ -70,14 +70,20 @@ impl Absences {
         crews: &Crews,
     ) -> BTreeSet<ServerId> {
         let mut stalled = BTreeSet::new();
-        for replica in crews.iter().filter_map(|crew| crew.replicas().next()) {
+        for (crew, replica) in crews.iter().filter_map(|it| Some((it, it.replicas().next()?))) {
             let (region, tick) = (replica.region(), replica.tip().map_or(Tick(0), |it| it.tick));
             let moved = self.moved.entry(region).or_insert((tick, now));
             if tick > moved.0 {
                 *moved = (tick, now);
             }
             if now - moved.1 >= SILENT_AFTER || !replica.standing().votes() {
-                stalled.extend(edition.group(region));
+                let goes_on = crew.can_idle(now) && replica.standing().votes();
+                // A pause takes `SILENT_AFTER` to notice.
+                let fell_earlier =
+                    |it| self.missed.get(it).is_some_and(|it| *it > 2 * SILENT_AFTER);
+                stalled.extend(
+                    edition.group(region).iter().filter(|it| !(goes_on && fell_earlier(*it))),
+                );
             }
         }
         stalled

@@ -1,4 +1,6 @@
 //! Where in the log one region's blocks are.
+//!
+//! Only a replay needs the blocks without ticks. They are in no run, and the backfill never fetches them.
 
 use std::{cell::RefCell, collections::BTreeMap, ops::RangeInclusive};
 
@@ -41,6 +43,14 @@ impl Chain {
             Some(&(_, (first, height))) if first <= tick => Ok(height),
             later => Err(later.map(|(_, (first, _))| *first)),
         }
+    }
+
+    /// The height of the last block with ticks below this height, unless we may lack that one.
+    pub fn played_below(&self, below: Height) -> Option<Height> {
+        let [before, after] = self.ticks.around(|(_, height)| *height < below);
+        let &(last, (_, height)) = before?;
+        let is_joined = after.is_some_and(|(_, (first, _))| *first == last.next());
+        (height.next() == below || is_joined).then_some(height)
     }
 
     /// The tick after the last of the block that holds this one.
@@ -88,15 +98,21 @@ impl Chain {
     }
 
     pub(super) fn add_block(&mut self, header: &Header, extent: Extent) {
-        self.runs.remove(&header.height.next());
-        if self.blocks.get(&header.height.minus(1)).is_none() {
-            self.runs.insert(header.height, header.parent);
-        }
         if self.blocks.last().is_none_or(|(highest, _)| *highest < header.height) {
             self.edition = header.edition;
         }
         self.blocks.insert(header.height, extent);
+        if !header.has_ticks() {
+            return;
+        }
         self.ticks.insert(header.last_tick, (header.first_tick, header.height));
+        if let Ok(child) = self.height_at(header.last_tick.next()) {
+            self.runs.remove(&child);
+        }
+        let parent = self.ticks.get(&header.first_tick.minus(1));
+        if parent.and_then(|(_, height)| self.blocks.get(height)).is_none() {
+            self.runs.insert(header.height, header.parent);
+        }
         self.note_mended(header.height);
     }
 

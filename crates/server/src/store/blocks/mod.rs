@@ -113,8 +113,9 @@ impl Blocks {
         let body = lock
             .and_then(|lock| Body::locked(header.region, lock, log.end().segment))
             .unwrap_or_else(|| Body::packed(&self.world, header, &decided.inputs));
-        let is_replayed =
-            checkpoints.of(header.region).is_some_and(|it| it.would_replay(header.height));
+        // Events that are lost beside the log are fetched again, and only a block with ticks can be.
+        let is_replayed = header.has_ticks()
+            && checkpoints.of(header.region).is_some_and(|it| it.would_replay(header.height));
         let held = self.events.hold(log, events, is_replayed);
         self.append_commit(log, checkpoints, &decided.commit, body, held);
     }
@@ -138,7 +139,8 @@ impl Blocks {
                 Events::Whole(events),
             );
             // If ours had rotted, its parent may have too. Reading that finds out.
-            self.logged(log, region, height.minus(1));
+            let parent = self.chains.get(&region).and_then(|it| it.played_below(height));
+            parent.and_then(|parent| self.logged(log, region, parent));
         }
     }
 
@@ -170,7 +172,7 @@ impl Blocks {
         let Some(chain) = self.chains.get_mut(&region) else { return };
         chain.add_block(&commit.header, extent);
         checkpoints.vouch(commit);
-        if is_eventless {
+        if is_eventless && commit.header.has_ticks() {
             chain.note_eventless(height, commit.header.hash());
         }
         segments.note_height(extent.place.segment, region, height);
@@ -352,7 +354,7 @@ impl Blocks {
     /// Has the backfill fetch events that a read has found to be lost.
     fn warn_of_lost_events(&self, header: &Hashed<Header>) {
         let Header { region, height, .. } = **header;
-        if self.chains[&region].note_eventless(height, header.hash()) {
+        if header.has_ticks() && self.chains[&region].note_eventless(height, header.hash()) {
             tracing::warn!(%region, %height, "a block's events have rotted, so peers will be asked");
         }
     }
@@ -360,22 +362,22 @@ impl Blocks {
     /// Has the backfill fetch a block that has rotted in the log. Only a sound child can tell a block's
     /// hash, so if its children have rotted too, the backfill begins with the last of them.
     /// Returns the height of that one.
-    fn warn_of_lost_block(
-        &self,
-        log: &Log,
-        region: RegionId,
-        mut height: Height,
-    ) -> io::Result<Height> {
-        while let Some(extent) = self.extent_of(region, height.next()) {
+    fn warn_of_lost_block(&self, log: &Log, region: RegionId, first: Height) -> io::Result<Height> {
+        let (chain, mut last) = (&self.chains[&region], first);
+        while let Some(&(next, extent)) = chain.extents().first_from(last.next()) {
             if let Some((child, _)) = self.read_logged(log, extent)? {
-                if self.chains[&region].note_eventless(height, child.commit.header.parent) {
+                let Header { first_tick, parent, .. } = *child.commit.header;
+                if let Ok(height) = chain.height_at(first_tick.minus(1))
+                    && (first..=last).contains(&height)
+                    && chain.note_eventless(height, parent)
+                {
                     tracing::warn!(%region, %height, "a block has rotted, so peers will be asked");
                 }
                 break;
             }
-            height = height.next();
+            last = next;
         }
-        Ok(height)
+        Ok(last)
     }
 
     /// Takes up the files of events that an earlier incarnation left, and checks all that the log says is

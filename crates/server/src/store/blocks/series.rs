@@ -63,6 +63,12 @@ impl<K: Ord + Copy, V> Series<K, V> {
         self.0.get(self.count_up_to(key).checked_sub(1)?)
     }
 
+    /// The last entry whose value is below some bound, and the next. Values must rise with their keys.
+    pub fn around(&self, is_below: impl Fn(&V) -> bool) -> [Option<&(K, V)>; 2] {
+        let place = self.0.partition_point(|(_, value)| is_below(value));
+        [place.checked_sub(1).and_then(|it| self.0.get(it)), self.0.get(place)]
+    }
+
     pub fn remove(&mut self, keys: RangeInclusive<K>) {
         if !keys.is_empty() {
             self.0.drain(self.count_below(*keys.start())..self.count_up_to(*keys.end()));

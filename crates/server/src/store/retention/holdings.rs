@@ -145,7 +145,9 @@ impl<'a> Holdings<'a> {
     /// The [newest run](Chain::newest_run), if its parent is needed to cover the last `keep_ticks`.
     pub fn missing_parent(self, keep_ticks: u32) -> Option<(Height, Hash)> {
         let (first, parent) = self.chain.newest_run()?;
-        (first > self.owed(keep_ticks).last()?.id.height.next()).then_some((first, parent))
+        let start = self.owed(keep_ticks).last()?.id;
+        let follows_start = self.chain.height_at(start.tick.next()) == Ok(first);
+        (first > start.height.next() && !follows_start).then_some((first, parent))
     }
 
     /// The best prospect of anything that is not on the disk. `None` if it has all that it should.

@@ -1,0 +1,192 @@
+//! Servers rejoin and seats change in a pause, by blocks without ticks.
+
+use baton_group::Path;
+
+use crate::{cluster::*, crews::*};
+
+/// Returns the tick of the pause too.
+fn paused(mut crews: Crews) -> (Crews, u32) {
+    crews.change(ClockChange::Pause);
+    crews.run_ms(2_000);
+    let [tick] = crews.ticks()[..] else { panic!("{:?}", crews.ticks()) };
+    (crews, tick)
+}
+
+fn resume(crews: &mut Crews) {
+    crews.change(ClockChange::Resume(None));
+    crews.run_ms(3_000);
+    crews.assert_level();
+}
+
+#[track_caller]
+fn assert_votes(crews: &Crews, server: u16) {
+    let replicas = crews.node(server).status().replicas;
+    let is_whole = |it: &ReplicaStatus| it.standing == Standing::Voting && it.is_seated;
+    assert!(!replicas.is_empty() && replicas.iter().all(is_whole), "{replicas:?}");
+}
+
+fn ask(crews: &mut Crews, server: u16, request: Request) -> Vec<Response> {
+    crews.testnet.deliver(ServerId(server), LinkEvent::Frame(CLIENT, encode(&request).into()));
+    crews.run_ms(300)
+}
+
+fn headers(responses: Vec<Response>) -> Vec<Hashed<Header>> {
+    let header = |it| if let Response::Block(it) = it { Some(it.header().clone()) } else { None };
+    responses.into_iter().filter_map(header).collect()
+}
+
+#[test]
+fn every_disk_in_turn_is_lost_and_rejoins_in_one_pause_and_no_tick_is_played() {
+    let (mut crews, tick) = paused(Crews::new());
+    for server in 0..8 {
+        crews.wipe(server);
+        crews.run_ms(6_000);
+        assert_votes(&crews, server);
+        assert_eq!(crews.ticks(), [tick]);
+    }
+    let height = crews.replica(5, ABROAD).height;
+    crews.run_ms(60_000);
+    assert_eq!(crews.replica(5, ABROAD).height, height, "the group is at rest again");
+    crews.switch_off(7);
+    resume(&mut crews);
+}
+
+#[test]
+fn a_disk_rejoins_before_the_world_has_started() {
+    let mut crews = Crews::with(|charter| charter.start_unix_ms = None);
+    crews.wipe(5);
+    crews.run_ms(6_000);
+    assert_votes(&crews, 5);
+    crews.switch_off_for(100, 4..8);
+    crews.run_ms(1_000);
+    assert_votes(&crews, 5);
+    assert_eq!(crews.ticks(), [0]);
+}
+
+#[test]
+fn a_disk_rejoins_while_the_world_waits_for_a_planned_resume() {
+    let (mut crews, tick) = paused(Crews::new());
+    crews.submit(&Request::Motion(crews.agreed(ClockChange::Resume(None), 20_000_000)));
+    crews.run_ms(1_000);
+    crews.wipe(5);
+    crews.run_ms(18_000);
+    assert_votes(&crews, 5);
+    assert_eq!(crews.ticks(), [tick]);
+    crews.run_ms(2_000);
+    crews.assert_level();
+}
+
+/// The new disk fetches the blocks before the pause from mates, across the heights that have no tick.
+#[test]
+fn readers_get_one_chain_of_ticks_across_a_pause_even_from_a_disk_that_was_lost_after_it() {
+    let (mut crews, tick) = paused(Crews::with(|Charter { limits, .. }| {
+        (limits.checkpoint_ticks, limits.checkpoint_delay_ticks) = (30, 5);
+    }));
+    let subscribe = |from| Request::Subscribe { region: ABROAD, from: Some(Tick(from)) };
+    let mut live = headers(ask(&mut crews, 4, subscribe(tick)));
+    crews.wipe(5);
+    live.extend(headers(crews.run_ms(6_000)));
+    crews.change(ClockChange::Resume(None));
+    live.extend(headers(crews.run_ms(5_000)));
+    assert!(live[1].height > live[0].height.next());
+    ask(&mut crews, 4, Request::Unsubscribe { region: ABROAD });
+    for server in [6, 7, 4, 5] {
+        crews.wipe(server);
+        crews.run_ms(6_000);
+        assert_votes(&crews, server);
+    }
+    crews.switch_off_for(100, 5..6);
+    crews.run_ms(1_000);
+    assert_votes(&crews, 5);
+    let stored = headers(ask(&mut crews, 5, subscribe(tick)));
+    assert_eq!(stored[..live.len()], live);
+    for pair in stored.windows(2) {
+        assert_eq!(
+            (pair[1].parent, pair[1].first_tick),
+            (pair[0].hash(), pair[0].last_tick.next())
+        );
+    }
+    let answers = ask(&mut crews, 6, Request::Run { region: ABROAD, from: Tick(tick) });
+    let packed = answers.iter().find_map(|it| match it {
+        Response::Run { packed, .. } => Some(packed),
+        _ => None,
+    });
+    let run = Run::unpack(&crews.fixture.world, packed.unwrap()).unwrap();
+    assert!(run.blocks().count() > 2);
+    Verifier::new(crews.fixture.world.clone()).run(run).unwrap();
+}
+
+#[test]
+fn a_seat_is_handed_over_in_a_pause_whichever_server_is_dead() {
+    for dead in 4..8 {
+        let (mut crews, tick) = paused(Crews::new());
+        crews.switch_off(dead);
+        crews.switch_on(SPARE);
+        crews.reseat(0);
+        crews.run_ms(10_000);
+        assert_votes(&crews, SPARE);
+        assert_eq!(crews.ticks(), [tick]);
+        crews.switch_off(dead.max(5));
+        resume(&mut crews);
+    }
+}
+
+#[test]
+fn a_second_seat_changes_in_the_same_pause_by_the_closing_that_a_status_shows() {
+    let (mut crews, tick) = paused(Crews::new());
+    crews.switch_on(SPARE);
+    crews.reseat(0);
+    crews.run_ms(10_000);
+    assert!(crews.node(4).status().replicas.is_empty(), "the leaver has let go");
+    let key = SecretKey::from_seed([77; 32]).public();
+    let clauses = vec![
+        Clause::AddServer { agency: AgencyId(1), key, address: "127.0.0.3:1".into() },
+        Clause::Reseat { region: ABROAD, seat: Seat(1), server: ServerId(9) },
+    ];
+    let amendment = Amendment::to(crews.fixture.world.edition(), clauses);
+    let closings = crews.node(6).status().closings;
+    let bill = Bill { closings, ..crews.fixture.bill(amendment, &[0, 1, 2, 3]) };
+    Verifier::new(crews.fixture.world.clone()).bill(&bill).unwrap();
+    assert_eq!(crews.ticks(), [tick]);
+    resume(&mut crews);
+    assert!(crews.node(6).status().closings.is_empty(), "readers get the new roster's blocks");
+}
+
+/// It asks some mates or all, with a new nonce each time.
+#[test]
+fn a_liar_that_asks_to_rejoin_all_night_gets_few_blocks_and_delays_no_other_rejoin() {
+    for asked in [&[5][..], &[5, 6], &[5, 6, 7]] {
+        let (mut crews, tick) = paused(Crews::new());
+        let before = crews.replica(5, ABROAD).height;
+        for n in 0..=255 {
+            let rejoin = Message::Rejoin(Rejoin { seat: Seat(0), nonce: Hash([n; 32]) });
+            let forged = Message::Rejoin(Rejoin { seat: Seat(3), nonce: Hash([n; 32]) });
+            let message = if n % 4 == 0 { forged } else { rejoin };
+            asked.iter().for_each(|to| crews.tell(4, *to, ABROAD, message.clone()));
+            crews.run_ms(500);
+        }
+        let blocks = crews.replica(5, ABROAD).height.since(before);
+        assert!(blocks <= 25 * asked.len() as u32, "{blocks} blocks");
+        let rejoins = |crews: &Crews| crews.node(7).paths().get(&Path::Rejoined).copied();
+        crews.wipe(7);
+        crews.run_ms(5_000);
+        assert_eq!((rejoins(&crews), crews.ticks()), (Some(1), vec![tick]));
+        resume(&mut crews);
+    }
+}
+
+#[test]
+fn a_resume_that_comes_while_a_block_without_ticks_is_half_decided_is_not_held_up() {
+    for lost in [VoteKind::Prevote, VoteKind::Precommit] {
+        let (mut crews, _) = paused(Crews::new());
+        crews.wipe(5);
+        let passes =
+            |_, _, message: &Message| !matches!(message, Message::Vote(it) if it.vote.kind == lost);
+        crews.run_screening(4_000, passes);
+        crews.change(ClockChange::Resume(None));
+        crews.run_screening(400, passes);
+        crews.run_ms(3_000);
+        crews.assert_level();
+        assert_votes(&crews, 5);
+    }
+}

@@ -1,0 +1,58 @@
+# Blocks without ticks
+
+## The problem
+
+A rejoin and an adoption are inputs of a block, and every block had a tick. So in a pause no lost disk rejoined, no doubt ended and no seat changed ([K48](bugs/K48-no-seat-changes-in-a-pause.md)), and the night is when servers are patched.
+On real processes, a new disk and a later reboot of a mate halted a group at the resume, with every server up.
+
+## The rule
+
+While its next tick is over 2 s off, a group of format 11 may decide a block that has no tick. It holds only rejoins or an adoption, changes no entity, and has no events.
+
+**Such a block is nobody's parent.** Every header names the last block before it that has ticks. So the blocks with ticks make the same unbroken chain as before, with some heights left out, and no subscriber, run, recording or replay ever has one without.
+Only replicas fetch them, by height. A checkpoint's proof, a slice's or a closing may be one, and those are checked like any commit.
+
+| rule | why |
+| --- | --- |
+| A replica wants one for a seat's own request, for an adoption that is due, or to close the old roster after one. | A liar can pass on any request, and could otherwise use up another seat's ration. |
+| It also wants one once f+1 seats have voted for one, or for no block. | A liar that asked only two honest seats would have rounds fail all night. Now either all honest seats join in, or too few to end a round. |
+| Rounds are timed only while one is wanted, and nobody is blamed. | The leader may be the server that is off, or has the new disk. |
+| A new one is refused once a tick is near. Validity never depends on the clock. | It cannot delay a resume, and a lock on one is still decided. |
+| The leader's block names the next seat. | A liar cannot keep the lead and leave a request out, and no block need be judged for fairness. |
+| A seat gets four blocks for each member at once. Its wait then doubles from 1 s to a minute, whether or not the block held its request. | History is trimmed by ticks, so a liar must not fill the disk. It gets about 1,400 blocks a day. |
+| A server that rejoins asks until it has, and not only until its nonce is in. | That brings the block which must follow the nonce, with no rule of its own. |
+| No block is built ahead on one, and none is built ahead. | Its child would not name it. |
+| New terms are taken at once, but a retired key's waiting commands are dismissed as the next tick begins. | Dismissals are events. |
+
+**The pause.** These blocks end at the tick that the last one did, so they level no clock. `Backing` used to count a tick for each height when it bounded the blocks that a restart has forgotten. It now counts only the heights since the last that may have had none.
+A seat that rejoins in a pause cannot vouch that the pause is final, as before.
+
+**A second change in one pause** needs the first one's closing, which is in no stream. A server's status has it until the new roster plays a tick.
+
+**Standbys.** A silence that began before the pause goes on counting in it, so a server that died in the afternoon is replaced at night. One that falls silent in the pause may be off on purpose, and is not.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Each block names the one before, and readers are sent the empty ones too | Not built. Subscriptions, positions, runs, recordings and the mirror all go by ticks, and each would need a second key. A liar's blocks would reach every recording. |
+| Rejoin by a certificate outside the chain | Not built. It is a second protocol, and does nothing for seats. |
+| Judge the leader's block by what it leaves out | Not built. Twenty regions' requests come at different moments, so honest rounds would fail, or a liar would get a window in which its blocks are free. |
+| **Blocks that are nobody's parent** | Chosen. The readers needed three changes, all where they had counted on heights that follow each other. |
+
+The price is that a reader does not see the old roster certify an adoption that was made in a pause. The audit checks that the edition and the terms rise by at most one for each height that is left out, and that the amendments are enacted.
+Two branches are still rivals by their ticks. The lead also moves with each block, so a night's maintenance changes who leads in the morning.
+
+Promise 40 said: "Nothing commits before the start or in a pause". It now says that no tick does.
+
+## Checks
+
+[The model](../lab/spec/src/idle.rs) has a liar and a lost disk, and finds a counter-example for each of seven rules that is left out. It takes a block with a polka as decided, since other models check the locks.
+`crates/server/tests/node/nights.rs` plays servers in made-up time. The simulator's directed seeds rejoin and adopt in pauses, beside liars that leave the requests out, and the long storms demand both.
+
+| test | change |
+| --- | --- |
+| `a_seat_is_handed_over_in_a_pause` | It is no longer expected to fail. |
+| `a_header_continues_its_parent_in_height_hash_and_ticks` | A height that is left out is still a breach in format 10. In format 11 it is one only with another parent, or a tick left out. |
+| The witness's empty disk in a pause | It has the same time to become whole, and no `step 20`. |
+| The outsider's judge of chains | Heights must rise, and need not follow each other. It still demands each parent's hash and every tick. |

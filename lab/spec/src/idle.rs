@@ -1,0 +1,240 @@
+//! Blocks without ticks in a pause, in a group of four with a liar and a lost disk.
+//!
+//! One step is a whole prevote, and a block with a polka is decided: `rejoin` and `height` check the locks.
+//! The liar has cast every vote, proposes what it likes in its rounds, and asks to rejoin as often as it likes,
+//! of any mates. Seat 0 has lost a disk on which it had backed two blocks beyond the pause.
+
+use stateright::{Model, Property};
+
+pub const ONE_VOTE: &str = "the lost disk votes at no height at which it may have voted before";
+pub const OWNS_UP: &str = "it never rules out a tick that it has backed and forgotten";
+pub const FAIR: &str = "its nonce is in one of the first three blocks";
+pub const BOUNDED: &str = "the liar causes no more blocks than its rations";
+pub const ALL_JOIN: &str = "a round that the liar could end is timed by every seat";
+pub const RESUMES: &str = "no new block without ticks is decided once all see a tick near";
+
+pub const REJOINED: &str = "the lost disk rejoins in the pause, though the liar led";
+
+const LOST: usize = 0;
+const LIAR: u8 = 3;
+/// The open height when the disk was lost is 1, and it had prevoted the next ahead.
+const FORGOTTEN_HEIGHT: u8 = 2;
+/// In ticks beyond the pause, if a block holds one.
+const FORGOTTEN_TICKS: u8 = 2;
+/// How many blocks the liar's requests get from each mate.
+const RATION: u8 = 1;
+/// Three for the nonce, one after it, and the rations.
+const HEIGHTS_MAX: u8 = 4 + 3 * RATION;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Idle {
+    pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    NoBlockAfterTheNonce,
+    EveryHeightHasATick,
+    LeaderKeepsTheLead,
+    ChargesOnlyWhatABlockHolds,
+    PrevotesUnasked,
+    GoesByItsOwnReasons,
+    IgnoresTheClock,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Block {
+    has_nonce: bool,
+    has_liars_request: bool,
+    heir: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Disk {
+    #[default]
+    Asking,
+    NonceCommitted,
+    /// It votes above this height, and owns up to so many ticks beyond the pause.
+    Rejoined(u8, u8),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Seat {
+    is_asked_by_liar: bool,
+    charged: u8,
+    sees_a_tick: bool,
+    /// Whether its prevote in this round is for the block.
+    prevote: Option<bool>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    committed: u8,
+    leader: u8,
+    /// Rounds after the first differ only in their proposers.
+    later_proposer: Option<u8>,
+    /// This round's, and whether all saw a tick near when it was proposed.
+    proposal: Option<(Block, bool)>,
+    seats: [Seat; 3],
+    disk: Disk,
+    has_liar_led: bool,
+    has_delayed_the_resume: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    LiarAsks(usize),
+    SeeATick(usize),
+    Propose(Block),
+    Prevote(usize),
+    TimeOut(usize),
+    Commit,
+    NextRound,
+}
+
+impl State {
+    fn proposer(&self) -> u8 {
+        self.later_proposer.unwrap_or(self.leader)
+    }
+
+    fn heir(&self) -> u8 {
+        self.later_proposer.unwrap_or((self.leader + 1) % 4)
+    }
+
+    fn is_rejoined(&self) -> bool {
+        matches!(self.disk, Disk::Rejoined(..))
+    }
+
+    fn may_vote(&self, seat: usize) -> bool {
+        (seat != LOST || self.is_rejoined()) && self.seats[seat].prevote.is_none()
+    }
+
+    fn count(&self, is_it: impl Fn(bool) -> bool) -> usize {
+        self.seats.iter().filter(|it| it.prevote.is_some_and(&is_it)).count()
+    }
+}
+
+impl Idle {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn is_idle(&self, seat: &Seat) -> bool {
+        !seat.sees_a_tick || self.has(Flaw::IgnoresTheClock)
+    }
+
+    /// With the liar's vote, one honest vote makes f+1.
+    fn wants(&self, state: &State, seat: usize) -> bool {
+        let it = &state.seats[seat];
+        let has_reason = !state.is_rejoined() || (it.is_asked_by_liar && it.charged < RATION);
+        let is_joined = state.count(|_| true) > 0 || state.later_proposer.is_some();
+        self.is_idle(it) && (has_reason || (is_joined && !self.has(Flaw::GoesByItsOwnReasons)))
+    }
+
+    fn commit(&self, state: &mut State, block: Block) {
+        state.committed += 1;
+        let may_vote_now = block.has_nonce && self.has(Flaw::NoBlockAfterTheNonce);
+        let owned = FORGOTTEN_TICKS - u8::from(self.has(Flaw::EveryHeightHasATick));
+        state.disk = match state.disk {
+            Disk::Asking if may_vote_now => Disk::Rejoined(state.committed, owned),
+            Disk::Asking if block.has_nonce => Disk::NonceCommitted,
+            Disk::NonceCommitted => Disk::Rejoined(state.committed, owned),
+            same => same,
+        };
+        let is_charged = block.has_liars_request || !self.has(Flaw::ChargesOnlyWhatABlockHolds);
+        for seat in &mut state.seats {
+            seat.charged = RATION.min(seat.charged + u8::from(seat.is_asked_by_liar && is_charged));
+            seat.is_asked_by_liar &= !block.has_liars_request;
+        }
+        state.has_liar_led |= state.proposer() == LIAR;
+        (state.leader, state.later_proposer) = (block.heir, None);
+    }
+
+    fn may_propose(&self, state: &State, block: Block) -> bool {
+        let proposer = usize::from(state.proposer());
+        let Some(seat) = state.seats.get(proposer) else { return true };
+        let (has_nonce, has_liars_request) = (!state.is_rejoined(), seat.is_asked_by_liar);
+        state.may_vote(proposer)
+            && self.wants(state, proposer)
+            && block == Block { has_nonce, has_liars_request, heir: state.heir() }
+    }
+}
+
+impl Model for Idle {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        (0..4).map(|leader| State { leader, ..State::default() }).collect()
+    }
+
+    fn actions(&self, _: &State, steps: &mut Vec<Step>) {
+        for step in [Step::LiarAsks, Step::SeeATick, Step::Prevote, Step::TimeOut] {
+            steps.extend((0..3).map(step));
+        }
+        steps.extend((0..16).map(|bits| {
+            let (has_nonce, has_liars_request) = (bits & 4 != 0, bits & 8 != 0);
+            Step::Propose(Block { has_nonce, has_liars_request, heir: bits & 3 })
+        }));
+        steps.extend([Step::Commit, Step::NextRound]);
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        match step {
+            Step::LiarAsks(seat) => next.seats[seat].is_asked_by_liar = true,
+            Step::SeeATick(seat) => next.seats[seat].sees_a_tick = true,
+            Step::Propose(block) if state.proposal.is_none() && self.may_propose(state, block) => {
+                next.proposal = Some((block, state.seats.iter().all(|it| it.sees_a_tick)));
+            }
+            Step::Prevote(seat) if state.may_vote(seat) => {
+                let (block, _) = state.proposal?;
+                let is_fit = self.is_idle(&state.seats[seat])
+                    && (block.heir == state.heir() || self.has(Flaw::LeaderKeepsTheLead));
+                let waits = is_fit && !self.wants(state, seat) && !self.has(Flaw::PrevotesUnasked);
+                next.seats[seat].prevote = (!waits).then_some(is_fit);
+            }
+            Step::TimeOut(seat) if state.may_vote(seat) && self.wants(state, seat) => {
+                next.seats[seat].prevote = Some(false);
+            }
+            Step::Commit if state.count(|is_for| is_for) >= 2 => {
+                let (block, was_late) = state.proposal?;
+                next.has_delayed_the_resume |= was_late;
+                self.commit(&mut next, block);
+            }
+            Step::NextRound if state.count(|_| true) >= 2 => {
+                next.later_proposer = Some((state.proposer() + 1) % 4);
+            }
+            _ => return None,
+        }
+        if matches!(step, Step::Commit | Step::NextRound) {
+            next.proposal = None;
+            next.seats.iter_mut().for_each(|it| it.prevote = None);
+        }
+        Some(next)
+    }
+
+    fn within_boundary(&self, state: &State) -> bool {
+        state.committed <= HEIGHTS_MAX + 1
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(ONE_VOTE, |_, state| {
+                state.seats[LOST].prevote.is_none() || state.committed >= FORGOTTEN_HEIGHT
+            }),
+            Property::<Self>::always(
+                OWNS_UP,
+                |_, state| !matches!(state.disk, Disk::Rejoined(_, ticks) if ticks < FORGOTTEN_TICKS),
+            ),
+            Property::<Self>::always(FAIR, |_, it| it.disk != Disk::Asking || it.committed < 3),
+            Property::<Self>::always(BOUNDED, |_, state| state.committed <= HEIGHTS_MAX),
+            Property::<Self>::always(ALL_JOIN, |model, state| {
+                let times = |seat: usize| state.seats[seat].sees_a_tick || model.wants(state, seat);
+                state.count(|_| true) < 2 || (0..3).all(times)
+            }),
+            Property::<Self>::always(RESUMES, |_, state| !state.has_delayed_the_resume),
+            Property::<Self>::sometimes(REJOINED, |_, it| it.is_rejoined() && it.has_liar_led),
+        ]
+    }
+}
