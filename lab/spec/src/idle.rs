@@ -8,9 +8,11 @@ use stateright::{Model, Property};
 
 pub const ONE_VOTE: &str = "the lost disk votes at no height at which it may have voted before";
 pub const OWNS_UP: &str = "it never rules out a tick that it has backed and forgotten";
-pub const FAIR: &str = "its nonce is in one of the first three blocks";
+pub const FAIR: &str = "its nonce is in one of the first two blocks";
 pub const BOUNDED: &str = "the liar causes no more blocks than its rations";
-pub const ALL_JOIN: &str = "a round that the liar could end is timed by every seat";
+pub const ALL_JOIN: &str =
+    "a round that the liar could end is timed by every seat, within the ration";
+pub const LEAD_STAYS: &str = "the liar's requests depose nobody";
 pub const RESUMES: &str = "no new block without ticks is decided once all see a tick near";
 
 pub const REJOINED: &str = "the lost disk rejoins in the pause, though the liar led";
@@ -23,8 +25,8 @@ const FORGOTTEN_HEIGHT: u8 = 2;
 const FORGOTTEN_TICKS: u8 = 2;
 /// How many blocks the liar's requests get from each mate.
 const RATION: u8 = 1;
-/// Three for the nonce, one after it, and the rations.
-const HEIGHTS_MAX: u8 = 4 + 3 * RATION;
+/// Two for the nonce, one after it, and the rations.
+const HEIGHTS_MAX: u8 = 3 + 3 * RATION;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Idle {
@@ -35,10 +37,12 @@ pub struct Idle {
 pub enum Flaw {
     NoBlockAfterTheNonce,
     EveryHeightHasATick,
-    LeaderKeepsTheLead,
+    TakesAnyBlock,
+    ProposerTakesTheLead,
     ChargesOnlyWhatABlockHolds,
     PrevotesUnasked,
     GoesByItsOwnReasons,
+    FollowsVotesWithoutEnd,
     IgnoresTheClock,
 }
 
@@ -78,6 +82,7 @@ pub struct State {
     seats: [Seat; 3],
     disk: Disk,
     has_liar_led: bool,
+    has_lead_moved: bool,
     has_delayed_the_resume: bool,
 }
 
@@ -95,10 +100,6 @@ pub enum Step {
 impl State {
     fn proposer(&self) -> u8 {
         self.later_proposer.unwrap_or(self.leader)
-    }
-
-    fn heir(&self) -> u8 {
-        self.later_proposer.unwrap_or((self.leader + 1) % 4)
     }
 
     fn is_rejoined(&self) -> bool {
@@ -127,7 +128,8 @@ impl Idle {
     fn wants(&self, state: &State, seat: usize) -> bool {
         let it = &state.seats[seat];
         let has_reason = !state.is_rejoined() || (it.is_asked_by_liar && it.charged < RATION);
-        let is_joined = state.count(|_| true) > 0 || state.later_proposer.is_some();
+        let is_joined = (state.count(|_| true) > 0 || state.later_proposer.is_some())
+            && (state.committed < RATION || self.has(Flaw::FollowsVotesWithoutEnd));
         self.is_idle(it) && (has_reason || (is_joined && !self.has(Flaw::GoesByItsOwnReasons)))
     }
 
@@ -147,6 +149,7 @@ impl Idle {
             seat.is_asked_by_liar &= !block.has_liars_request;
         }
         state.has_liar_led |= state.proposer() == LIAR;
+        state.has_lead_moved |= block.heir != state.leader;
         (state.leader, state.later_proposer) = (block.heir, None);
     }
 
@@ -156,7 +159,7 @@ impl Idle {
         let (has_nonce, has_liars_request) = (!state.is_rejoined(), seat.is_asked_by_liar);
         state.may_vote(proposer)
             && self.wants(state, proposer)
-            && block == Block { has_nonce, has_liars_request, heir: state.heir() }
+            && block == Block { has_nonce, has_liars_request, heir: state.leader }
     }
 }
 
@@ -189,8 +192,10 @@ impl Model for Idle {
             }
             Step::Prevote(seat) if state.may_vote(seat) => {
                 let (block, _) = state.proposal?;
+                let is_overdue = state.disk == Disk::Asking && state.committed > 0;
                 let is_fit = self.is_idle(&state.seats[seat])
-                    && (block.heir == state.heir() || self.has(Flaw::LeaderKeepsTheLead));
+                    && (block.heir == state.leader || self.has(Flaw::ProposerTakesTheLead))
+                    && (block.has_nonce || !is_overdue || self.has(Flaw::TakesAnyBlock));
                 let waits = is_fit && !self.wants(state, seat) && !self.has(Flaw::PrevotesUnasked);
                 next.seats[seat].prevote = (!waits).then_some(is_fit);
             }
@@ -227,12 +232,13 @@ impl Model for Idle {
                 OWNS_UP,
                 |_, state| !matches!(state.disk, Disk::Rejoined(_, ticks) if ticks < FORGOTTEN_TICKS),
             ),
-            Property::<Self>::always(FAIR, |_, it| it.disk != Disk::Asking || it.committed < 3),
+            Property::<Self>::always(FAIR, |_, it| it.disk != Disk::Asking || it.committed < 2),
             Property::<Self>::always(BOUNDED, |_, state| state.committed <= HEIGHTS_MAX),
             Property::<Self>::always(ALL_JOIN, |model, state| {
                 let times = |seat: usize| state.seats[seat].sees_a_tick || model.wants(state, seat);
-                state.count(|_| true) < 2 || (0..3).all(times)
+                state.count(|_| true) < 2 || state.committed >= RATION || (0..3).all(times)
             }),
+            Property::<Self>::always(LEAD_STAYS, |_, state| !state.has_lead_moved),
             Property::<Self>::always(RESUMES, |_, state| !state.has_delayed_the_resume),
             Property::<Self>::sometimes(REJOINED, |_, it| it.is_rejoined() && it.has_liar_led),
         ]

@@ -4,21 +4,21 @@
 //! only say when a group makes one:
 //!
 //! - **I1.** A replica wants one while it has a reason of its own, or f+1 seats have voted for one or for no
-//!   block. So either all honest replicas come to want it, or too few to end a round.
+//!   block. So either all honest replicas come to want it, or too few to end a round. Both are rationed.
 //! - **I2.** It proposes, prevotes and times its rounds only while it wants one.
 //! - **I3.** It refuses a new one once a tick is near. One with a polka is decided like any other block.
-//! - **I4.** The leader's names the next seat, and a later round's names its proposer. So no liar can keep the
-//!   lead and leave a request out, and nobody need judge what a block holds.
+//! - **I4.** A block names the leader again, whoever proposes it, so a liar's requests depose nobody.
+//! - **I5.** A replica refuses a block that leaves out a request which the last one left out too. It passes that
+//!   request on, so that the next honest proposer has it.
 
 use std::collections::BTreeSet;
 
-use baton_protocol::{Round, Seat, SignedVote, VoteKind};
+use baton_protocol::{SignedVote, VoteKind};
 
 use super::Consensus;
 use crate::{
     agreement::Voter,
-    crew_block::CrewHeader,
-    member::Member,
+    crew_block::CrewBlock,
     patch::Patch,
     tuning::PROPOSAL_GROWTH,
     turn::{Turn, grown},
@@ -36,7 +36,8 @@ impl Consensus {
     /// I1. Call it at the start of each turn.
     pub(super) fn review_idling(&mut self, turn: &mut Turn, patch: &Patch) {
         let is_wanted = patch.is_idle(turn)
-            && (patch.needs_a_block(turn) || self.idle_voters() > turn.me.world.f());
+            && (patch.needs_a_block(turn)
+                || (self.idle_voters() > turn.me.world.f() && patch.may_follow_votes(turn)));
         self.wanted_since = self.wanted_since.or(Some(turn.now)).filter(|_| is_wanted);
     }
 
@@ -48,21 +49,13 @@ impl Consensus {
         BTreeSet::from_iter(self.vote_set.votes.iter().filter(is_idle).map(|it| it.seat)).len()
     }
 
-    /// I4.
-    pub(super) fn idle_heir(&self, me: &Member, round: Round) -> Seat {
-        me.proposer(self.leader(), round.max(Round(1)))
-    }
-
-    pub(super) fn welcome(
-        &self,
-        turn: &Turn,
-        patch: &Patch,
-        round: Round,
-        header: &CrewHeader,
-    ) -> Welcome {
-        if self.vote_set.has_polka_for(header.hash()) {
+    pub(super) fn welcome(&self, turn: &mut Turn, patch: &Patch, block: &CrewBlock) -> Welcome {
+        if self.vote_set.has_polka_for(block.header.hash()) {
             Welcome::Prevote
-        } else if !patch.is_idle(turn) || header.leader != self.idle_heir(turn.me, round) {
+        } else if !patch.is_idle(turn)
+            || block.header.leader != self.leader()
+            || patch.forward_left_out(turn, block)
+        {
             Welcome::Refuse
         } else if self.wanted_since.is_some() {
             Welcome::Prevote

@@ -27,8 +27,11 @@ pub(crate) struct Rejoins {
     pub ours: Option<Rejoin>,
     /// The one request that we will blame the leader for leaving out, until a block holds it.
     backed: Option<(Rejoin, Wait)>,
+    /// The oldest that the last block left out, if that had no ticks.
+    overdue: Option<Rejoin>,
     /// How many blocks each sender has caused since the last tick, and when it may have the next.
-    rations: BTreeMap<Role, (usize, Moment)>,
+    /// `None` is for following the mates' votes, which a leader can bring about by a block that they refuse.
+    rations: BTreeMap<Option<Role>, (usize, Moment)>,
 }
 
 impl Rejoins {
@@ -61,7 +64,9 @@ impl Rejoins {
 
     /// More wait than fit only while seats change hands. The rest go in the next block.
     pub fn for_block(&self, me: &Member, taken: &[Rejoin]) -> Vec<Rejoin> {
-        let all = self.ours.into_iter().chain(self.waiting.values().map(|(rejoin, _)| *rejoin));
+        let theirs =
+            self.waiting.values().map(|(it, _)| *it).filter(|it| Some(*it) != self.overdue);
+        let all = self.overdue.or(self.ours).into_iter().chain(theirs);
         all.filter(|it| !taken.contains(it)).take(me.world.group_size()).collect()
     }
 
@@ -70,23 +75,37 @@ impl Rejoins {
         all.filter(|(from, (rejoin, _))| Some(rejoin.seat) == from.seat())
     }
 
-    fn ration(&self, from: Role) -> (usize, Moment) {
+    fn ration(&self, from: Option<Role>) -> (usize, Moment) {
         self.rations.get(&from).copied().unwrap_or_default()
     }
 
     /// From when some request is worth a block without ticks.
     pub fn due(&self) -> Option<Moment> {
-        let theirs = self.first_hand().map(|(from, _)| self.ration(from).1);
+        let theirs = self.first_hand().map(|(from, _)| self.ration(Some(from)).1);
         theirs.chain(self.ours.map(|_| Moment(0))).min()
+    }
+
+    /// From when the mates' votes alone are.
+    pub fn due_for_votes(&self) -> Moment {
+        self.ration(None).1
+    }
+
+    pub fn overdue(&self) -> Option<Rejoin> {
+        self.overdue
     }
 
     /// Charges a block without ticks to all who were due one. That includes those that it leaves out, since
     /// a liar that leads would otherwise leave out its own request for ever.
     pub fn charge(&mut self, turn: &Turn, inputs: &Inputs) {
         if !inputs.ticks.is_empty() {
+            self.overdue = None;
             return self.rations.clear();
         }
-        let askers = self.first_hand().map(|(from, _)| (from, self.ration(from)));
+        let left_out =
+            self.first_hand().map(|(_, held)| held).filter(|(it, _)| !inputs.rejoins.contains(it));
+        self.overdue = left_out.min_by_key(|(_, since)| *since).map(|(rejoin, _)| rejoin);
+        let askers = self.first_hand().map(|(from, _)| Some(from)).chain([None]);
+        let askers = askers.map(|from| (from, self.ration(from)));
         for (from, (had, _)) in Vec::from_iter(askers.filter(|(_, (_, due))| *due <= turn.now)) {
             let beyond = had.checked_sub(IDLE_BLOCKS_FREE * turn.me.world.group_size());
             let wait = beyond.map(|it| (IDLE_WAIT_LEAST * (1 << it.min(16))).min(IDLE_WAIT_MAX));

@@ -222,8 +222,8 @@ impl Tenure {
         if certificate.round > Round(0) {
             turn.outbox.took(Path::RoundFailed);
         }
-        let is_kept_over_pause =
-            header.leader == self.leader && turn.timetable.pauses_after(header.last_tick);
+        let is_kept_over_pause = header.leader == self.leader
+            && (!header.has_ticks() || turn.timetable.pauses_after(header.last_tick));
         let is_excused = mem::take(&mut self.has_lost_a_bet);
         if certificate.round > Round(0) && !is_kept_over_pause {
             let later = (1..certificate.round.0).take(turn.me.world.group_size() - 1);

@@ -6,7 +6,7 @@ use baton_protocol::{AmendingStep, Inputs, Seat};
 use baton_region::InvalidBlock;
 
 use super::Patch;
-use crate::{crew_block::CrewBlock, replica::Running, turn::Turn};
+use crate::{crew_block::CrewBlock, message::Message, replica::Running, turn::Turn};
 
 impl Patch {
     /// Whether no tick is near, in an edition that has blocks without ticks.
@@ -22,6 +22,24 @@ impl Patch {
         let rejoins = self.running().filter_map(|it| it.mempool.rejoins.due());
         rejoins.chain(adoption).min().is_some_and(|due| turn.timer.wait_until(due))
             || self.running().any(|it| it.chain.region().tip().amending.adopted().is_some())
+    }
+
+    /// Whether the ration allows a block that only our mates' votes ask for.
+    pub fn may_follow_votes(&self, turn: &mut Turn) -> bool {
+        self.running().take(1).all(|it| turn.timer.wait_until(it.mempool.rejoins.due_for_votes()))
+    }
+
+    /// Passes on the overdue requests to rejoin that this block leaves out, and returns whether there are any.
+    pub fn forward_left_out(&self, turn: &mut Turn, block: &CrewBlock) -> bool {
+        let mut has_any = false;
+        for (running, part) in self.running().zip(&block.parts) {
+            let overdue = running.mempool.rejoins.overdue();
+            if let Some(rejoin) = overdue.filter(|it| !part.inputs.rejoins.contains(it)) {
+                turn.outbox.send(turn.me.audience(), part.header.region, Message::Rejoin(rejoin));
+                has_any = true;
+            }
+        }
+        has_any
     }
 
     pub fn build_without_ticks(

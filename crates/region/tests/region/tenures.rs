@@ -1,8 +1,9 @@
 //! A region goes by the agencies of the edition that it has adopted, whatever its server has heard of.
 
 use baton_protocol::{
-    Action, Agency, AgencyId, Clause, EntityId, Event, Kind, Obstacle, Order, Outcome, Plan,
-    Quotas, Rejection, Seat, SecretKey, Spawn,
+    Action, Agency, AgencyId, AmendingStep, Changes, Clause, EditionId, EntityId, Event, Inputs,
+    Kind, Obstacle, Order, Outcome, Plan, Quotas, Rejection, Seat, SecretKey, Spawn, TickInputs,
+    decode,
 };
 use baton_region::InvalidBlock;
 

@@ -157,7 +157,7 @@ fn a_second_seat_changes_in_the_same_pause_by_the_closing_that_a_status_shows() 
 fn a_liar_that_asks_to_rejoin_all_night_gets_few_blocks_and_delays_no_other_rejoin() {
     for asked in [&[5][..], &[5, 6], &[5, 6, 7]] {
         let (mut crews, tick) = paused(Crews::new());
-        let before = crews.replica(5, ABROAD).height;
+        let ReplicaStatus { height: before, leader, .. } = crews.replica(5, ABROAD);
         for n in 0..=255 {
             let rejoin = Message::Rejoin(Rejoin { seat: Seat(0), nonce: Hash([n; 32]) });
             let forged = Message::Rejoin(Rejoin { seat: Seat(3), nonce: Hash([n; 32]) });
@@ -167,12 +167,30 @@ fn a_liar_that_asks_to_rejoin_all_night_gets_few_blocks_and_delays_no_other_rejo
         }
         let blocks = crews.replica(5, ABROAD).height.since(before);
         assert!(blocks <= 25 * asked.len() as u32, "{blocks} blocks");
+        assert_eq!(crews.replica(5, ABROAD).leader, leader);
         let rejoins = |crews: &Crews| crews.node(7).paths().get(&Path::Rejoined).copied();
         crews.wipe(7);
         crews.run_ms(5_000);
         assert_eq!((rejoins(&crews), crews.ticks()), (Some(1), vec![tick]));
         resume(&mut crews);
     }
+}
+
+/// It is kept from the leader, whose blocks for another's requests therefore leave it out, as a liar's would.
+#[test]
+fn a_request_that_the_leader_leaves_out_is_taken_all_the_same() {
+    let (mut crews, _) = paused(Crews::new());
+    let leader = 4 + u16::from(crews.replica(5, ABROAD).leader.0);
+    let [lost, other] = [1, 2].map(|n| 4 + (leader + n) % 4);
+    crews.wipe(lost);
+    for n in 0..8 {
+        let rejoin = Rejoin { seat: Seat(other as u8 - 4), nonce: Hash([n; 32]) };
+        crews.tell(other, leader, ABROAD, Message::Rejoin(rejoin));
+        crews.run_screening(100, |from, to, it| {
+            (from, to) != (lost, leader) || !matches!(it, Message::Rejoin(_))
+        });
+    }
+    assert_eq!(crews.node(lost).paths().get(&Path::Rejoined), Some(&1));
 }
 
 #[test]
