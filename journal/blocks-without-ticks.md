@@ -15,10 +15,10 @@ Only replicas fetch them, by height. A checkpoint's proof, a slice's or a closin
 | rule | why |
 | --- | --- |
 | A replica wants one for a seat's own request, for an adoption that is due, or to close the old roster after one. | A liar can pass on any request, and could otherwise use up another seat's ration. |
-| It also wants one once f+1 seats have voted for one, or for no block. | A liar that asked only two honest seats would have rounds fail all night. Now either all honest seats join in, or too few to end a round. This has a ration too, since a leader can get such votes by proposing what must be refused. |
-| Rounds are timed only while one is wanted, and nobody is blamed. | The leader may be the server that is off, or has the new disk. |
-| A new one is refused once a tick is near. Validity never depends on the clock. | It cannot delay a resume, and a lock on one is still decided. |
-| Every such block names the leader again, and no proven liar is passed over until one is wanted. | A liar's requests depose nobody. |
+| It says so, and also if f+1 seats do. It proposes, prevotes and times its rounds only once 2f+1 do. | Then all honest seats will. One that voted alone would have spent its vote in the round that the leader needs at the resume. |
+| Nobody is blamed for a round that fails. | The leader may be the server that is off, or has the new disk. |
+| No seat has a reason once a tick is near, and a block that is not wanted is then refused. Validity never depends on the clock. | At most one such height follows a resume, and a lock on one is still decided. |
+| Every such block names the leader again. | A liar's requests depose nobody. |
 | A block is refused if it leaves out a request that the last one left out too, and that request is passed on. | A liar that leads delays a rejoin by one block and one round. |
 | A seat gets four blocks for each member at once. Its wait then doubles from 1 s to a minute, whether or not the block held its request. | History is trimmed by ticks, so a liar must not fill the disk. It gets about 1,400 blocks a day. |
 | A server that rejoins asks until it has, and not only until its nonce is in. | That brings the block which must follow the nonce, with no rule of its own. |
@@ -39,6 +39,7 @@ A seat that rejoins in a pause cannot vouch that the pause is final, as before.
 | Each block names the one before, and readers are sent the empty ones too | Not built. Subscriptions, positions, runs, recordings and the mirror all go by ticks, and each would need a second key. A liar's blocks would reach every recording. |
 | Rejoin by a certificate outside the chain | Not built. It is a second protocol, and does nothing for seats. |
 | Move the lead with every block, so that nobody need judge what one holds | Built first, and the model passed it. The simulator's seed 10000000008 did not: a liar deposed an honest leader by asking to rejoin. The model now checks that too. |
+| Let votes for no block say that one is wanted, with no new message | Built second. A seat that a liar had asked alone timed out, and the same seed's leader then lacked its vote at the resume. A leader could also get such votes at will, by proposing what must be refused. |
 | Refuse any block that leaves a request out | Not built. Twenty regions' requests come at different moments, so honest rounds would fail. |
 | **Blocks that are nobody's parent** | Chosen. The readers needed three changes, all where they had counted on heights that follow each other. |
 
@@ -49,7 +50,7 @@ Promise 40 said: "Nothing commits before the start or in a pause". It now says t
 
 ## Checks
 
-[The model](../lab/spec/src/idle.rs) has a liar and a lost disk, and finds a counter-example for each of nine rules that is left out. It takes a block with a polka as decided, since other models check the locks.
+[The model](../lab/spec/src/idle.rs) has a liar and a lost disk, and finds a counter-example for each of eight rules that is left out. It takes a block with a polka as decided, since other models check the locks.
 `crates/server/tests/node/nights.rs` plays servers in made-up time. The simulator's directed seeds rejoin and adopt in pauses, beside liars that leave the requests out, and the long storms demand both.
 
 | test | change |

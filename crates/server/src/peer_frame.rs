@@ -40,7 +40,7 @@ pub(crate) fn class_of(Envelope { region, message }: &Envelope) -> Class {
         }
         CrewSlice | Stretch | Clock | Council | Offer => Class::Bulk,
         // It must not fall behind its sender's votes.
-        Complaint => Class::Votes,
+        Complaint | Idle => Class::Votes,
         // They measure how long inputs wait.
         Probe | Echo => Class::Bulk,
     }
@@ -115,7 +115,7 @@ fn bytes_max(kind: MessageKind) -> usize {
         Vote | Polka | Head | Rejoin | Doubt | RetransmitRequest | Evidence | Fetch
         | FetchChunk | FetchPast | FetchPiece | NoCheckpoint | Probe | Echo | Offer | RoundTrip
         | Holds => SMALL,
-        Complaint | Remembers => SMALL,
+        Complaint | Idle | Remembers => SMALL,
         Want => SMALL + BLOCK_INPUTS_MAX * size_of::<(RegionId, Hash)>(),
         Outline => SMALL + CREW_INPUTS_MAX * size_of::<(RegionId, Hash)>() + BILL_BYTES_MAX,
         Clock | Council | Editions => {

@@ -10,10 +10,9 @@ pub const ONE_VOTE: &str = "the lost disk votes at no height at which it may hav
 pub const OWNS_UP: &str = "it never rules out a tick that it has backed and forgotten";
 pub const FAIR: &str = "its nonce is in one of the first two blocks";
 pub const BOUNDED: &str = "the liar causes no more blocks than its rations";
-pub const ALL_JOIN: &str =
-    "a round that the liar could end is timed by every seat, within the ration";
+pub const ALL_JOIN: &str = "no seat spends a vote in the pause unless all will come to vote";
 pub const LEAD_STAYS: &str = "the liar's requests depose nobody";
-pub const RESUMES: &str = "no new block without ticks is decided once all see a tick near";
+pub const RESUMES: &str = "no height without ticks begins once all see a tick near";
 
 pub const REJOINED: &str = "the lost disk rejoins in the pause, though the liar led";
 
@@ -41,8 +40,7 @@ pub enum Flaw {
     ProposerTakesTheLead,
     ChargesOnlyWhatABlockHolds,
     PrevotesUnasked,
-    GoesByItsOwnReasons,
-    FollowsVotesWithoutEnd,
+    ActsAlone,
     IgnoresTheClock,
 }
 
@@ -67,6 +65,7 @@ struct Seat {
     is_asked_by_liar: bool,
     charged: u8,
     sees_a_tick: bool,
+    wants: bool,
     /// Whether its prevote in this round is for the block.
     prevote: Option<bool>,
 }
@@ -77,8 +76,9 @@ pub struct State {
     leader: u8,
     /// Rounds after the first differ only in their proposers.
     later_proposer: Option<u8>,
-    /// This round's, and whether all saw a tick near when it was proposed.
-    proposal: Option<(Block, bool)>,
+    proposal: Option<Block>,
+    /// Whether all saw a tick near when this height began.
+    has_begun_late: bool,
     seats: [Seat; 3],
     disk: Disk,
     has_liar_led: bool,
@@ -90,6 +90,7 @@ pub struct State {
 pub enum Step {
     LiarAsks(usize),
     SeeATick(usize),
+    Want(usize),
     Propose(Block),
     Prevote(usize),
     TimeOut(usize),
@@ -110,6 +111,10 @@ impl State {
         (seat != LOST || self.is_rejoined()) && self.seats[seat].prevote.is_none()
     }
 
+    fn wants(&self) -> usize {
+        self.seats.iter().filter(|it| it.wants).count()
+    }
+
     fn count(&self, is_it: impl Fn(bool) -> bool) -> usize {
         self.seats.iter().filter(|it| it.prevote.is_some_and(&is_it)).count()
     }
@@ -120,17 +125,15 @@ impl Idle {
         self.flaw == Some(flaw)
     }
 
-    fn is_idle(&self, seat: &Seat) -> bool {
-        !seat.sees_a_tick || self.has(Flaw::IgnoresTheClock)
+    fn has_reason(&self, state: &State, seat: usize) -> bool {
+        let it = &state.seats[seat];
+        (!it.sees_a_tick || self.has(Flaw::IgnoresTheClock))
+            && (!state.is_rejoined() || (it.is_asked_by_liar && it.charged < RATION))
     }
 
-    /// With the liar's vote, one honest vote makes f+1.
-    fn wants(&self, state: &State, seat: usize) -> bool {
-        let it = &state.seats[seat];
-        let has_reason = !state.is_rejoined() || (it.is_asked_by_liar && it.charged < RATION);
-        let is_joined = (state.count(|_| true) > 0 || state.later_proposer.is_some())
-            && (state.committed < RATION || self.has(Flaw::FollowsVotesWithoutEnd));
-        self.is_idle(it) && (has_reason || (is_joined && !self.has(Flaw::GoesByItsOwnReasons)))
+    /// With the liar's word, that of one honest seat makes f+1, and that of two makes 2f+1.
+    fn is_agreed(&self, state: &State, seat: usize) -> bool {
+        state.seats[seat].wants && (state.wants() >= 2 || self.has(Flaw::ActsAlone))
     }
 
     fn commit(&self, state: &mut State, block: Block) {
@@ -147,6 +150,7 @@ impl Idle {
         for seat in &mut state.seats {
             seat.charged = RATION.min(seat.charged + u8::from(seat.is_asked_by_liar && is_charged));
             seat.is_asked_by_liar &= !block.has_liars_request;
+            seat.wants = false;
         }
         state.has_liar_led |= state.proposer() == LIAR;
         state.has_lead_moved |= block.heir != state.leader;
@@ -158,7 +162,7 @@ impl Idle {
         let Some(seat) = state.seats.get(proposer) else { return true };
         let (has_nonce, has_liars_request) = (!state.is_rejoined(), seat.is_asked_by_liar);
         state.may_vote(proposer)
-            && self.wants(state, proposer)
+            && self.is_agreed(state, proposer)
             && block == Block { has_nonce, has_liars_request, heir: state.leader }
     }
 }
@@ -172,7 +176,7 @@ impl Model for Idle {
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
-        for step in [Step::LiarAsks, Step::SeeATick, Step::Prevote, Step::TimeOut] {
+        for step in [Step::LiarAsks, Step::SeeATick, Step::Want, Step::Prevote, Step::TimeOut] {
             steps.extend((0..3).map(step));
         }
         steps.extend((0..16).map(|bits| {
@@ -188,24 +192,27 @@ impl Model for Idle {
             Step::LiarAsks(seat) => next.seats[seat].is_asked_by_liar = true,
             Step::SeeATick(seat) => next.seats[seat].sees_a_tick = true,
             Step::Propose(block) if state.proposal.is_none() && self.may_propose(state, block) => {
-                next.proposal = Some((block, state.seats.iter().all(|it| it.sees_a_tick)));
+                next.proposal = Some(block);
             }
             Step::Prevote(seat) if state.may_vote(seat) => {
-                let (block, _) = state.proposal?;
+                let block = state.proposal?;
                 let is_overdue = state.disk == Disk::Asking && state.committed > 0;
-                let is_fit = self.is_idle(&state.seats[seat])
-                    && (block.heir == state.leader || self.has(Flaw::ProposerTakesTheLead))
+                let is_fit = (block.heir == state.leader || self.has(Flaw::ProposerTakesTheLead))
                     && (block.has_nonce || !is_overdue || self.has(Flaw::TakesAnyBlock));
-                let waits = is_fit && !self.wants(state, seat) && !self.has(Flaw::PrevotesUnasked);
-                next.seats[seat].prevote = (!waits).then_some(is_fit);
+                let is_welcome = self.is_agreed(state, seat) || self.has(Flaw::PrevotesUnasked);
+                (is_welcome || state.seats[seat].sees_a_tick).then_some(())?;
+                next.seats[seat].prevote = Some(is_welcome && is_fit);
             }
-            Step::TimeOut(seat) if state.may_vote(seat) && self.wants(state, seat) => {
+            Step::TimeOut(seat) if state.may_vote(seat) && self.is_agreed(state, seat) => {
                 next.seats[seat].prevote = Some(false);
             }
+            Step::Want(seat) if self.has_reason(state, seat) || state.wants() > 0 => {
+                next.seats[seat].wants = true;
+            }
             Step::Commit if state.count(|is_for| is_for) >= 2 => {
-                let (block, was_late) = state.proposal?;
-                next.has_delayed_the_resume |= was_late;
-                self.commit(&mut next, block);
+                next.has_delayed_the_resume |= state.has_begun_late;
+                next.has_begun_late = state.seats.iter().all(|it| it.sees_a_tick);
+                self.commit(&mut next, state.proposal?);
             }
             Step::NextRound if state.count(|_| true) >= 2 => {
                 next.later_proposer = Some((state.proposer() + 1) % 4);
@@ -234,9 +241,9 @@ impl Model for Idle {
             ),
             Property::<Self>::always(FAIR, |_, it| it.disk != Disk::Asking || it.committed < 2),
             Property::<Self>::always(BOUNDED, |_, state| state.committed <= HEIGHTS_MAX),
-            Property::<Self>::always(ALL_JOIN, |model, state| {
-                let times = |seat: usize| state.seats[seat].sees_a_tick || model.wants(state, seat);
-                state.count(|_| true) < 2 || state.committed >= RATION || (0..3).all(times)
+            Property::<Self>::always(ALL_JOIN, |_, state| {
+                state.wants() >= 2
+                    || state.seats.iter().all(|it| it.sees_a_tick || it.prevote.is_none())
             }),
             Property::<Self>::always(LEAD_STAYS, |_, state| !state.has_lead_moved),
             Property::<Self>::always(RESUMES, |_, state| !state.has_delayed_the_resume),

@@ -125,6 +125,11 @@ impl State {
                     pacemaker.on_complaint(turn.now, seat, complaint);
                 }
             }
+            (Message::Idle(height), Some(Session { consensus, .. })) => {
+                if let (0, Some(seat)) = (index, mate) {
+                    consensus.on_idle(seat, height);
+                }
+            }
             (Message::Want(want), Some(Session { consensus, .. })) => {
                 return consensus.answer_want(turn, (&mut self.patch, index), from, &want);
             }

@@ -30,8 +30,7 @@ pub(crate) struct Rejoins {
     /// The oldest that the last block left out, if that had no ticks.
     overdue: Option<Rejoin>,
     /// How many blocks each sender has caused since the last tick, and when it may have the next.
-    /// `None` is for following the mates' votes, which a leader can bring about by a block that they refuse.
-    rations: BTreeMap<Option<Role>, (usize, Moment)>,
+    rations: BTreeMap<Role, (usize, Moment)>,
 }
 
 impl Rejoins {
@@ -75,19 +74,14 @@ impl Rejoins {
         all.filter(|(from, (rejoin, _))| Some(rejoin.seat) == from.seat())
     }
 
-    fn ration(&self, from: Option<Role>) -> (usize, Moment) {
+    fn ration(&self, from: Role) -> (usize, Moment) {
         self.rations.get(&from).copied().unwrap_or_default()
     }
 
     /// From when some request is worth a block without ticks.
     pub fn due(&self) -> Option<Moment> {
-        let theirs = self.first_hand().map(|(from, _)| self.ration(Some(from)).1);
+        let theirs = self.first_hand().map(|(from, _)| self.ration(from).1);
         theirs.chain(self.ours.map(|_| Moment(0))).min()
-    }
-
-    /// From when the mates' votes alone are.
-    pub fn due_for_votes(&self) -> Moment {
-        self.ration(None).1
     }
 
     pub fn overdue(&self) -> Option<Rejoin> {
@@ -104,8 +98,7 @@ impl Rejoins {
         let left_out =
             self.first_hand().map(|(_, held)| held).filter(|(it, _)| !inputs.rejoins.contains(it));
         self.overdue = left_out.min_by_key(|(_, since)| *since).map(|(rejoin, _)| rejoin);
-        let askers = self.first_hand().map(|(from, _)| Some(from)).chain([None]);
-        let askers = askers.map(|from| (from, self.ration(from)));
+        let askers = self.first_hand().map(|(from, _)| (from, self.ration(from)));
         for (from, (had, _)) in Vec::from_iter(askers.filter(|(_, (_, due))| *due <= turn.now)) {
             let beyond = had.checked_sub(IDLE_BLOCKS_FREE * turn.me.world.group_size());
             let wait = beyond.map(|it| (IDLE_WAIT_LEAST * (1 << it.min(16))).min(IDLE_WAIT_MAX));

@@ -24,11 +24,6 @@ impl Patch {
             || self.running().any(|it| it.chain.region().tip().amending.adopted().is_some())
     }
 
-    /// Whether the ration allows a block that only our mates' votes ask for.
-    pub fn may_follow_votes(&self, turn: &mut Turn) -> bool {
-        self.running().take(1).all(|it| turn.timer.wait_until(it.mempool.rejoins.due_for_votes()))
-    }
-
     /// Passes on the overdue requests to rejoin that this block leaves out, and returns whether there are any.
     pub fn forward_left_out(&self, turn: &mut Turn, block: &CrewBlock) -> bool {
         let mut has_any = false;

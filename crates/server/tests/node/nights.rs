@@ -172,6 +172,7 @@ fn a_liar_that_asks_to_rejoin_all_night_gets_few_blocks_and_delays_no_other_rejo
         crews.wipe(7);
         crews.run_ms(5_000);
         assert_eq!((rejoins(&crews), crews.ticks()), (Some(1), vec![tick]));
+        crews.switch_off(4);
         resume(&mut crews);
     }
 }
@@ -185,12 +186,29 @@ fn a_request_that_the_leader_leaves_out_is_taken_all_the_same() {
     crews.wipe(lost);
     for n in 0..8 {
         let rejoin = Rejoin { seat: Seat(other as u8 - 4), nonce: Hash([n; 32]) };
-        crews.tell(other, leader, ABROAD, Message::Rejoin(rejoin));
+        (4..8).for_each(|to| crews.tell(other, to, ABROAD, Message::Rejoin(rejoin)));
         crews.run_screening(100, |from, to, it| {
             (from, to) != (lost, leader) || !matches!(it, Message::Rejoin(_))
         });
     }
     assert_eq!(crews.node(lost).paths().get(&Path::Rejoined), Some(&1));
+}
+
+#[test]
+fn a_liar_that_asks_one_seat_to_rejoin_and_falls_silent_costs_the_leader_nothing_at_the_resume() {
+    for asked in 0..3 {
+        let (mut crews, _) = paused(Crews::new());
+        let leader = crews.replica(5, ABROAD).leader;
+        let [asked, liar] = [asked, 3].map(|n| (leader.0 + n) % 4);
+        let rejoin = Rejoin { seat: Seat(liar), nonce: Hash([1; 32]) };
+        let [asked, liar] = [asked, liar].map(|seat| 4 + u16::from(seat));
+        crews.tell(liar, asked, ABROAD, Message::Rejoin(rejoin));
+        crews.run_ms(10);
+        crews.switch_off(liar);
+        crews.run_ms(5_000);
+        resume(&mut crews);
+        assert_eq!(crews.replica(asked, ABROAD).leader, leader);
+    }
 }
 
 #[test]

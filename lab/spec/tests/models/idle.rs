@@ -23,8 +23,7 @@ fn each_rule_of_blocks_without_ticks_is_needed() {
         (Flaw::ProposerTakesTheLead, LEAD_STAYS),
         (Flaw::ChargesOnlyWhatABlockHolds, BOUNDED),
         (Flaw::PrevotesUnasked, BOUNDED),
-        (Flaw::GoesByItsOwnReasons, ALL_JOIN),
-        (Flaw::FollowsVotesWithoutEnd, BOUNDED),
+        (Flaw::ActsAlone, ALL_JOIN),
         (Flaw::IgnoresTheClock, RESUMES),
     ] {
         search::counter_example(Idle { flaw: Some(flaw) }, broken);
