@@ -46,6 +46,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [unlock](unlock.md): a quorum of the council says that it holds no lock, so an overdue change is kept only if it may have been certified.
 - [standing-order](standing-order.md): the council resumes an interrupted world on an order that was signed earlier, and never over a pause.
 - [blocks-without-ticks](blocks-without-ticks.md): servers rejoin and seats change in a pause, by blocks that readers never see.
+- [successors](successors.md): `replace` and `admit` only promise seats, which the new server claims once it runs.
 - [standbys](standbys.md): a standby asks for a silent server's seats on the word of its mates, and drafts outlast that.
 - [amendments](amendments.md): seats change hands by signed amendments, which one region orders and each adopts once its newcomer is ready.
 

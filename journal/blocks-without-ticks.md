@@ -57,5 +57,7 @@ Promise 40 said: "Nothing commits before the start or in a pause". It now says t
 | --- | --- |
 | `a_seat_is_handed_over_in_a_pause` | It is no longer expected to fail. |
 | `a_header_continues_its_parent_in_height_hash_and_ticks` | A height that is left out is still a breach in format 10. In format 11 it is one only with another parent, or a tick left out. |
+| `invalid_blocks_are_named_and_change_nothing` | Its block of no ticks has moved to a test of its own, for format 10 and for a block that goes ahead. |
+| `a_checkpoint_is_restored_up_to_each_bound_and_no_further` | In format 11 a height may exceed its tick. It now tries height 0, and a header with no tick. Format 10 keeps the old bound, which no test tries now. |
 | The witness's empty disk in a pause | It has the same time to become whole, and no `step 20`. |
 | The outsider's judge of chains | Heights must rise, and need not follow each other. It still demands each parent's hash and every tick. |

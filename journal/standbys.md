@@ -43,14 +43,9 @@ None of these was built.
 - An agency with one server cannot tell its site's outage from a death, and an agency with four dead servers is taken for dark.
 - A server that sends heartbeats and does not vote is not replaced.
 - A mate or standby that restarts begins its wait again.
-- A retired server that returns is turned away by all, so it never learns that it is retired. Its `/healthz` says that it is cut off. A standby's says `it knows of no seat`, and never `ok`.
 - `move`, `relocate` and `expel` choose the idlest servers, which are the standbys. A spare of format 10 was added for just that, so they still do, and the signers are shown each standby that is used up.
 
-## Not done
-
-`replace` and `admit` still have a change of seats enacted before their newcomer runs, so [M717](bugs/M717-a-bill-ends-the-councils-wait.md), [M1020](bugs/M1020-a-mistyped-replacement-cannot-be-mended.md) and [C621](bugs/C621-no-expulsion-while-a-newcomer-is-awaited.md) stand, with `newcomer_ticks` and early terms.
-A standby avoids them, since it is running when it asks. `replace` could use that: it would list a standby and name it the leaver's successor, whose mates would then speak at once, in a pause too. One that never starts would change nothing.
-That makes two editions of each replacement, and retires a leaked key only once the successor runs. So `baton branch`, `baton amend status` and the lab's drills must count a named leaver as gone.
+`replace` and `admit` later came to use the same bill: see [successors](successors.md).
 
 ## Checks
 

@@ -1,6 +1,6 @@
 # C621. No expulsion while a newcomer is awaited
 
-**State:** open
+**State:** fixed
 
 **Found by.** A reader, on real processes.
 
@@ -9,6 +9,6 @@
 **Cause.** [M501](M501-a-new-key-waits-for-a-newcomer.md) lets a waiting region take the terms of what has been enacted. But an expulsion also moves seats, and `check_quorums` refuses to move any in a region whose last change is unfinished.
 The council enacts nothing for `NEWCOMERS_AWAITED`, if the newcomer is to sit on it.
 
-**Fix.** None yet. The refusal is right for the seats, since two unfinished changes of one roster would not share a quorum. It would take a clause that retires an agency's key and names its heir, and leaves its seats to a second amendment.
+**Fix.** No seat changes until the new server runs and [claims it](../successors.md). An expulsion still waits while a newcomer catches up, for `newcomer_ticks` at most.
 
-**Tests.** `an_agency_is_expelled_while_its_region_waits_for_a_newcomer`, which is expected to fail.
+**Test.** `an_agency_is_expelled_while_its_region_waits_for_a_newcomer`.

@@ -1,6 +1,6 @@
 # M1020. With a server dead, a mistyped replacement of a running one blocks every amendment
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of [M1001](M1001-an-address-that-cannot-be-taken-back.md)'s fix, on real processes: 3 runs of 3, and once with format 9. With no server dead, the address could be mended.
 
@@ -9,9 +9,6 @@
 
 **Cause.** The dead server and the absent newcomer are two faults in the new seats, and the next amendment waits for those. `check_council_can_spare` guards only a change of address.
 
-**Fix.** None yet. Replace a dead server before a running one.
+**Fix.** No seat changes until the new server runs and [claims it](../successors.md).
 
-**Rejected.** Giving a leaver that check too, which is a few lines. It would refuse to replace a hostile server that votes while another is dead, and the reports cannot tell that case from this one.
-Both would be served by a way to call off a change of seats that has not been carried out, which is a change of protocol.
-
-**Test.** `a_dead_server_can_be_replaced_after_a_mistyped_replacement_of_a_running_one`, which is expected to fail.
+**Test.** `a_dead_server_can_be_replaced_after_a_mistyped_replacement_of_a_running_one`.

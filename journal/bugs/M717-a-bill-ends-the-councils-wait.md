@@ -1,6 +1,6 @@
 # M717. A later amendment ends the council's wait, and one fault can then halt it
 
-**State:** open
+**State:** fixed
 
 **Found by.** Reading, during the fix of [M702](M702-a-slow-newcomer-halts-the-council.md). It is what remains of that bug.
 
@@ -9,7 +9,6 @@ The council then has no quorum until that seat returns, or `trust-disk --council
 
 **Cause.** Only the council of the edition that an amendment amends may enact it, and a newcomer needs an entry before it may vote.
 
-**Fix.** None yet. Waiting the whole five minutes was built, and kept a leaked key alive for that long.
-The old council would have to enact bills that leave the seats alone. That changes which certificate proves an amendment, which is a new format.
+**Fix.** No seat changes until the new server runs and [claims it](../successors.md). A newcomer that dies between its claim and the council's change is a fault like any other, and a second one then halts a council of four.
 
-**Test.** `the_council_bears_a_fault_after_a_bill_has_ended_its_wait_for_a_newcomer` is expected to fail.
+**Test.** `the_council_enacts_and_bears_a_fault_while_a_successor_has_yet_to_start`.

@@ -12,7 +12,6 @@ open at format 10.
 - [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders
 - [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one
 - [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event
-- [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited
 - [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
 - [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions
 - [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives
@@ -56,8 +55,6 @@ open at format 10.
 - [L1701](L1701-a-forger-stalls-a-region-for-a-second.md): A forging leader stalled a region for a second
 - [L1702](L1702-a-bet-can-cost-more-than-is-promised.md): A bet may cost more than promise 227 allows
 - [L1703](L1703-a-seed-hands-a-calm-region-over.md): A seed hands a calm region over
-- [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
-- [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
 - [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack
 - [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked
@@ -252,6 +249,7 @@ open at format 10.
 - [C40](C40-an-unheard-mate-backs-a-wrong-clock.md): One wrong clock halted a group whose other mate had been down since it started
 - [C41](C41-early-after-the-clocks-are-right.md): A group ticks early for a second and a half after its clocks have been put right
 - [C42](C42-a-dead-mates-clock.md): A dead mate's last clock reading counted for ever, so one wrong clock halted its group
+- [C621](C621-no-expulsion-while-a-newcomer-is-awaited.md): No expulsion while a newcomer is awaited
 - [C800](C800-trust-disk-hides-one-lost-flush.md): `trust-disk` hid a disk that was old by exactly one flush
 - [C801](C801-a-wide-council-loses-a-pause.md): Trusted disks can lose a wide council's confirmed pause
 - [C802](C802-a-trusted-disk-ignores-a-rejoined-mate.md): A trusted disk does not follow a mate that has just rejoined
@@ -690,6 +688,7 @@ open at format 10.
 - [M714](M714-a-liar-backdates-a-change.md): One lying seat backdates a late change of speed
 - [M715](M715-a-liar-moves-a-final-pause.md): A liar can move a pause that was called final
 - [M716](M716-a-paused-world-is-called-stalled.md): A paused, sound world is called stalled
+- [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M718](M718-overtaken-steps-called-unknown.md): The overtaken rest of a change was called unknown
 - [M800](M800-a-late-entry-can-still-get-out.md): Putting off a late change could move one that was confirmed
 - [M801](M801-status-passes-a-group-that-missed-a-pause.md): `baton status` passed a group that played through a pause
@@ -705,6 +704,7 @@ open at format 10.
 - [M1000](M1000-trusted-disks-complete-an-old-round.md): Too many trusted disks completed an old round, and a certified block was lost
 - [M1001](M1001-an-address-that-cannot-be-taken-back.md): An amendment took a running server's address, or one that could not be taken back
 - [M1002](M1002-a-damaged-copy-of-an-amendment-stays.md): A damaged copy of an amendment beside the counter was never written again
+- [M1020](M1020-a-mistyped-replacement-cannot-be-mended.md): With a server dead, a mistyped replacement of a running one blocks every amendment
 - [M1100](M1100-a-start-missed-a-rotten-checkpoint.md): A start did not notice a rotten checkpoint
 - [M1260](M1260-a-new-roster-plays-past-a-final-pause.md): A group whose members change plays past a pause that was called final
 - [M1261](M1261-an-amendment-overtakes-a-proof.md): A lying proposer voids a proof by having an amendment enacted first

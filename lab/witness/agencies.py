@@ -7,7 +7,7 @@ from . import operations
 FIRST_SEED = 95_000  # lower seeds keep the plans that they drew before these rounds existed
 
 
-def _agree(stage, change, proposer=None, steps=1):
+def _agree(stage, change, proposer=None):
     """The founders approve it. A proposal is lost if the council restarts, and is made again."""
     founders = [f"--world operator --agency {it}" for it in stage.world.agencies]
 
@@ -19,12 +19,9 @@ def _agree(stage, change, proposer=None, steps=1):
         return stage.eventually(74, "status of the amendments", status)["edition"]
 
     def is_enacted():
-        enacted = edition() - before
-        if enacted >= steps:
+        if edition() > before:
             return True
-        # If a fault has come between two steps, the rest waits with the council.
-        verb = "list" if enacted else f"propose {change}"
-        proposal = stage.baton.run(f"amend {verb} {proposer or founders[0]} --json")
+        proposal = stage.baton.run(f"amend propose {change} {proposer or founders[0]} --json")
         for founder in founders if proposal.ok and "id" in proposal.value else []:
             if not stage.baton.run(f"amend approve {proposal.value['id']} --no-wait {founder}").ok:
                 break
@@ -59,7 +56,7 @@ def admit_and_expel(stage, rng):
         f"enrol {name} --name {name}" + (f" --server 127.0.0.1:{port}" if port else "")
     )
     shutil.copy(world.folder / "operator/world.toml", home)
-    _agree(stage, f"admit {name}/{name}.card.toml", steps=2 if port else 1)
+    _agree(stage, f"admit {name}/{name}.card.toml")
     key = f"{name}/keys/{name}.server-0.key"
     server = port and operations.start_newcomer(stage, name, key, port)
     operations.await_whole(stage)

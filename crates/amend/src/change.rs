@@ -19,7 +19,7 @@ pub struct NewServer {
 
 #[derive(Clone, Debug)]
 pub enum Change {
-    /// All the seats of each server go to a new one of the same agency.
+    /// All the seats of each server are promised to a new one of the same agency.
     Replace(Vec<(ServerId, NewServer)>),
     AddServer(AgencyId, NewServer),
     Address(ServerId, String),
@@ -35,7 +35,7 @@ pub enum Change {
         beside: Option<RegionId>,
     },
     Steward(AgencyId, Vec<RegionId>),
-    /// Its servers get their share of the seats, by a second amendment.
+    /// Its servers are promised their share of the seats.
     Admit(Agency, Vec<NewServer>),
     /// Its seats go to the idlest servers.
     Expel {
@@ -108,11 +108,8 @@ impl Change {
             Self::Steward(agency, regions) => {
                 regions.into_iter().map(|region| Clause::Steward { region, agency }).collect()
             }
-            // A region adopts no amendment until its newcomers are ready, and the agency must not
-            // wait for that to command there.
             Self::Admit(agency, servers) => {
-                let steps = [vec![Clause::Admit(agency)], seating::admitting(edition, servers)];
-                return Ok(steps.into_iter().filter(|it| !it.is_empty()).collect());
+                [vec![Clause::Admit(agency)], seating::admitting(edition, servers)].concat()
             }
             Self::Expel { agency, heir } => expelling(world, conditions, agency, heir)?,
             Self::Pardon(servers) => {

@@ -16,7 +16,8 @@ pub struct Progress {
     /// A newer one, which only upgrades have made. Nobody need wait for that.
     pub crews_edition: Option<EditionId>,
     /// Whether every region has adopted the edition, and every member of a group whose seats have
-    /// changed has passed the change and can be counted on, as can each server with a new address.
+    /// changed has passed the change and can be counted on, as can each server with a new address and
+    /// each that has been promised seats.
     /// Only then may those who have left be stopped, or the next server be replaced.
     pub is_whole: bool,
     /// The regions in which no quorum has adopted the edition, and seen the neighbours' old rosters
@@ -60,10 +61,8 @@ fn check_history(
     region: RegionId,
 ) -> Result<()> {
     let edition = world.edition();
-    let leavers = Vec::from_iter(amendment.clauses.iter().filter_map(|clause| match *clause {
-        Clause::Reseat { region: of, seat, .. } if of == region => edition.server_at(region, seat),
-        _ => None,
-    }));
+    let seats = amendment.seats().filter(|(of, ..)| *of == region);
+    let leavers = Vec::from_iter(seats.filter_map(|(_, seat, _)| edition.server_at(region, seat)));
     let stayers = edition.group(region).iter().filter(|it| !leavers.contains(it));
     let said = stayers.filter_map(|server| replica_of(reports, *server, region));
     let since = edition.roster_since(region);
@@ -89,8 +88,7 @@ pub fn check_quorums(
     commits: impl Fn(RegionId) -> Option<EditionId>,
 ) -> Result<()> {
     let edition = world.edition();
-    for clause in &amendment.clauses {
-        let Clause::Reseat { region, server, .. } = *clause else { continue };
+    for (region, _, server) in amendment.seats() {
         ensure!(world.has_region(region), "the world has no region {region}");
         let since = edition.roster_since(region);
         let said = edition.group(region).iter().filter_map(|it| replica_of(reports, *it, region));
@@ -109,7 +107,7 @@ pub fn check_quorums(
             "server {server} does not answer, so region {region} would lose a vote"
         );
     }
-    amendment.reseated().into_iter().try_for_each(|it| check_history(world, amendment, reports, it))
+    amendment.seats().try_for_each(|(region, ..)| check_history(world, amendment, reports, region))
 }
 
 impl Progress {
@@ -151,6 +149,9 @@ impl Progress {
             let others = edition.group(region).iter().filter(is_awaited);
             others.for_each(|server| awaited.entry(*server).or_default().push(region));
         }
+        newest
+            .promises()
+            .for_each(|(region, _, server)| awaited.entry(server).or_default().push(region));
         let is_behind = |region: &RegionId| {
             let awaits_closing = |server: &ServerId| {
                 let mut replicas = report_of(reports, *server).into_iter().flatten();

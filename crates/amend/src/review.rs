@@ -10,6 +10,7 @@ use crate::REFUSED;
 pub struct Reviewed<'a> {
     pub step: &'a Draft,
     pub before: Edition,
+    /// With the seats that the step promises, as if they had been claimed.
     pub after: Edition,
     /// `None` once it has enough signatures.
     pub lack: Option<AmendmentError>,
@@ -25,7 +26,8 @@ pub fn review<'a>(world: &World, draft: &'a Draft) -> Result<Vec<Reviewed<'a>>> 
         ensure!(amendment.takeover().is_none(), "only a standby asks for a takeover");
         let amendment = &amendment.upon(&edition);
         let after = edition.amended(amendment, world.f())?;
-        let before = std::mem::replace(&mut edition, after.clone());
+        let before = std::mem::replace(&mut edition, after);
+        let after = edition.as_promised(world.f(), |it| amendment.seats().any(|(.., to)| to == it));
         check_none_returns(&before, &after)?;
         check_stewards(&before, &after)?;
         let lack =

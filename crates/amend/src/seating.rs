@@ -7,18 +7,27 @@ use baton_protocol::{AgencyId, Clause, Edition, RegionId, ServerId};
 
 use crate::NewServer;
 
-/// Gives all the seats of each of these servers to a new one of the same agency, with this key and
-/// address. A spare is retired in so many words, since it has no seat to lose.
+/// Promises all the seats of each of these servers to a new one of the same agency, with this key and
+/// address. A standby has no seat to lose, so it is retired in so many words. So is an earlier successor.
 pub fn replacing(edition: &Edition, servers: Vec<(ServerId, NewServer)>) -> Vec<Clause> {
     let mut clauses = Vec::new();
     for ((leaver, NewServer { key, address }), id) in
         servers.into_iter().zip(edition.servers().len()..)
     {
         clauses.push(Clause::AddServer { agency: edition.agency_of(leaver), key, address });
-        let seats = edition.hosted_by(leaver);
-        clauses.extend(seats.filter_map(|it| reseat(edition, it, leaver, ServerId(id as u16))));
-        clauses
-            .extend(edition.hosted_by(leaver).next().is_none().then_some(Clause::Retire(leaver)));
+        let (seats, server) = (edition.seats_of(leaver), ServerId(id as u16));
+        clauses.extend(seats.iter().map(|&(region, seat)| Clause::Promise {
+            region,
+            seat,
+            server,
+        }));
+        let is_displaced = |it: &ServerId| {
+            *it == leaver
+                || (edition.agency_of(*it) == edition.agency_of(leaver)
+                    && !seats.is_empty()
+                    && edition.seats_of(*it) == seats)
+        };
+        clauses.extend(edition.standbys().filter(is_displaced).map(Clause::Retire));
     }
     clauses
 }
@@ -57,7 +66,7 @@ pub fn moving(
     Ok(clauses)
 }
 
-/// Lists the servers of the next agency to be admitted, and gives each about as many seats as the others have on average.
+/// Lists the servers of the next agency to be admitted, and promises each about as many seats as the others have on average.
 /// They come from the busiest servers, which keep at least half of theirs, and in whole chains where that allows.
 pub fn admitting(edition: &Edition, servers: Vec<NewServer>) -> Vec<Clause> {
     let seated = edition.seated_servers().into_iter();
@@ -80,11 +89,10 @@ pub fn admitting(edition: &Edition, servers: Vec<NewServer>) -> Vec<Clause> {
             let Some((load, leaver, region)) = loads.iter().filter_map(offer).max() else { break };
             let chain = edition.siblings(region).iter().filter(|it| open.remove(it));
             let regions = Vec::from_iter(chain.take((load / 2).min(2 * share - taken - 1)));
-            clauses.extend(
-                regions
-                    .iter()
-                    .filter_map(|it| reseat(edition, **it, leaver, ServerId(number as u16))),
-            );
+            clauses.extend(regions.iter().filter_map(|&&region| {
+                let (seat, server) = (edition.seat_of(region, leaver)?, ServerId(number as u16));
+                Some(Clause::Promise { region, seat, server })
+            }));
             loads.insert(leaver, load - regions.len());
             taken += regions.len();
         }

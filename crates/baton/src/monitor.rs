@@ -150,8 +150,16 @@ impl Machine for Watched {
             let (status, paths) = (self.node.status(), self.node.paths().clone());
             let (clock, quota_use) = (self.node.clock().clone(), self.node.quota_use());
             let groups_us = self.node.groups_time(now.steady).unwrap_or(now.unix_us);
-            board.newest =
-                Some(Arc::new(Reading { taken: now, groups_us, status, clock, paths, quota_use }));
+            let is_standing_by = self.node.is_standing_by(now.steady);
+            board.newest = Some(Arc::new(Reading {
+                taken: now,
+                groups_us,
+                status,
+                is_standing_by,
+                clock,
+                paths,
+                quota_use,
+            }));
             self.next_reading = now.steady + READ_EVERY;
         }
         Ok(next_step)

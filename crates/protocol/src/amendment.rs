@@ -78,6 +78,12 @@ pub enum Clause {
         amends: EditionId,
         follows: Hash,
     },
+    /// Lets a standby claim this seat once it runs, in place of any other that could.
+    Promise {
+        region: RegionId,
+        seat: Seat,
+        server: ServerId,
+    },
 }
 
 /// What agencies sign.

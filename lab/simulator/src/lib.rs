@@ -35,7 +35,9 @@ pub use faults::{
 };
 pub use judge::Failure;
 pub use links::LinkSizes;
-pub use operators::{CONSORTIUM_SEEDS, FIRST_AMENDED_SEED, FIRST_STANDBY_SEED};
+pub use operators::{
+    CONSORTIUM_SEEDS, FIRST_AMENDED_SEED, FIRST_STANDBY_SEED, FIRST_SUCCESSOR_SEED,
+};
 pub use simulation::{Passed, plot_of, retake, simulate};
 pub use sweep::{Summary, sweep};
 pub use tally::Tally;

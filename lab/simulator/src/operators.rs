@@ -17,7 +17,7 @@ use std::{
 use baton_audit::Entry;
 use baton_protocol::*;
 pub use consortium::CONSORTIUM_SEEDS;
-pub use standbys::FIRST_STANDBY_SEED;
+pub use standbys::{FIRST_STANDBY_SEED, FIRST_SUCCESSOR_SEED};
 
 use crate::{
     chains::Chains,
@@ -54,12 +54,13 @@ pub struct Operators {
     next_draft: Moment,
     /// A server that has been destroyed, and the standby that has been listed for it.
     awaited_takeover: Option<(ServerId, ServerId)>,
+    makes_promises: bool,
     /// How many they have sent.
     commands: u64,
 }
 
 impl Operators {
-    pub fn new(stage: Arc<Stage>, dice: Dice) -> Self {
+    pub fn new(stage: Arc<Stage>, dice: Dice, makes_promises: bool) -> Self {
         let (verifier, next_draft) = (Verifier::new(stage.world.clone()), stage.due(Tick(5)));
         Self {
             stage,
@@ -71,6 +72,7 @@ impl Operators {
             changing: BTreeMap::new(),
             next_draft,
             awaited_takeover: None,
+            makes_promises,
             commands: 0,
         }
     }
@@ -88,7 +90,7 @@ impl Operators {
             let chains_before = count_chains(world);
             let amendment = &enacted.bill.amendment;
             let is_expected = match amendment.takeover() {
-                Some(it) => self.awaited_takeover.take() == Some((it.leaver, it.standby)),
+                Some(it) => self.awaited_takeover.take() == Some((it.subject, it.standby)),
                 None => self.drafted.take().map(|edition| edition.hash()) == Some(amendment.hash()),
             };
             require!(
@@ -121,8 +123,11 @@ impl Operators {
     /// The rosters, besides the newest edition's, that may have no more than f faults.
     pub fn other_rosters(&self) -> Vec<Vec<ServerId>> {
         let former = self.changing.keys().map(|it| self.stage.world.edition().former_group(*it));
-        let drafted = self.drafted.iter().flat_map(Edition::groups);
-        former.chain(drafted).map(<[_]>::to_vec).collect()
+        let world = &self.stage.world;
+        let next = self.drafted.as_ref().unwrap_or(world.edition());
+        let promised = next.promises().next().map(|_| next.as_promised(world.f(), |_| true));
+        let coming = self.drafted.iter().chain(&promised).flat_map(Edition::groups);
+        former.chain(coming).map(<[_]>::to_vec).collect()
     }
 
     /// Returns a bill to submit, now and then, until the storm `heals`.

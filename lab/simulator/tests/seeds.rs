@@ -6,7 +6,7 @@ use baton_simulator::{
     CONSORTIUM_SEEDS, CREW_SEEDS, DEFAULT_SEEDS, FIRST_AMENDED_SEED, FIRST_BETTING_SEED,
     FIRST_CLOCK_SEED, FIRST_CROWDED_SEED, FIRST_DIVIDED_SEED, FIRST_LONG_SEED,
     FIRST_REPORTING_SEED, FIRST_STALLED_LINKS_SEED, FIRST_STALLED_SEED, FIRST_STANDBY_SEED,
-    FIRST_TOWN_SEED,
+    FIRST_SUCCESSOR_SEED, FIRST_TOWN_SEED,
     LinkSizes::{self, AsDeclared, AsDemanded, AsDrawn},
     MERGING_SEEDS, Plot, SOLO_SEEDS, Summary, plot_of, retake, simulate, sweep,
 };
@@ -446,6 +446,12 @@ fn agencies_come_and_go_and_change_their_keys_and_quotas_in_storms() {
 #[test]
 fn standbys_take_over_in_storms() {
     let counts = BTreeMap::from_iter(pass((FIRST_STANDBY_SEED..).take(30)).tally.counts());
+    assert!(counts["seen.Takeovers"] > 0);
+}
+
+#[test]
+fn successors_claim_their_seats_in_storms() {
+    let counts = BTreeMap::from_iter(pass((FIRST_SUCCESSOR_SEED..).take(20)).tally.counts());
     assert!(counts["seen.Takeovers"] > 0);
 }
 

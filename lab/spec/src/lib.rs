@@ -21,6 +21,7 @@ pub mod rejoin;
 pub mod reseat;
 pub mod rot;
 pub mod second_store;
+pub mod successor;
 pub mod takeover;
 pub mod trust;
 pub mod trust_rounds;

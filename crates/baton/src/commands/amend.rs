@@ -306,7 +306,12 @@ impl Amend {
         submitter.enact(draft, &mut show)?;
         let mut follow = || {
             folder.write_amendments(world)?;
-            if waiting.no_wait { show(&submitter.glance()?) } else { submitter.follow(&mut show) }
+            if waiting.no_wait {
+                return show(&submitter.glance()?);
+            }
+            submitter.follow(&mut show)?;
+            // Each new server's claim is a further amendment.
+            Ok(folder.write_amendments(world)?)
         };
         follow()
             .context(OutcomeUnknown("it is enacted: see `baton amend status` for the rest".into()))

@@ -110,7 +110,7 @@ impl Branch {
         recording.line.erase();
         let entities = count_once(&genesis)?;
 
-        let members = unretired_members(&parent, edition)?;
+        let members = &unretired_members(&parent, edition)?;
         if members.id() > edition {
             remark(format!(
                 "A key of tick {tick} has been retired since, so the branch has the members of \
@@ -178,10 +178,13 @@ impl Branch {
 
 /// The first edition from `then` on that has no key which is known to be retired, since that may
 /// have leaked. It is not simply the newest, so that the branch's id depends on as little as can be.
-fn unretired_members(parent: &World, then: EditionId) -> Result<&Edition> {
+/// A server whose seats have all been promised to another counts as retired.
+fn unretired_members(parent: &World, then: EditionId) -> Result<Edition> {
+    let newest = parent.edition().as_promised(parent.f(), |_| true);
     let later = (then.0..=u16::MAX).map_while(|id| parent.edition_named(EditionId(id)));
+    let later = later.flat_map(|it| [it.clone(), it.as_promised(parent.f(), |_| true)]);
     let mut sound = later.filter(|edition| {
-        edition.active_servers().all(|it| !parent.edition().is_retired(it))
+        edition.active_servers().all(|it| !newest.is_retired(it))
             && edition.members().all(|it| !parent.edition().has_changed_key(it, edition.id()))
     });
     sound
@@ -191,7 +194,7 @@ fn unretired_members(parent: &World, then: EditionId) -> Result<&Edition> {
 
 /// The keys that a world or its forebears once had, and that count no longer.
 fn retired_keys(world: &World) -> BTreeSet<PublicKey> {
-    let newest = world.edition();
+    let newest = world.edition().as_promised(world.f(), |_| true);
     let editions = (0..=u16::MAX).map_while(|id| world.edition_named(EditionId(id)));
     let agencies = editions.flat_map(Edition::agencies).map(|agency| agency.key);
     let servers = newest.server_ids().filter(|it| newest.is_retired(*it));

@@ -3,7 +3,7 @@
 use std::{fs, net::TcpListener};
 
 use crate::{
-    amendments::{address, signed},
+    amendments::{address, signed, signed_as_claimed},
     servers::{Servers, key},
     shell::{Shell, eventually, list},
     world::with_world,
@@ -13,7 +13,8 @@ use crate::{
 fn awaiting_a_newcomer() -> Shell {
     let shell = with_world("--grid 1x1");
     let mut servers = Servers::start(&shell, 4);
-    let file = signed(&shell, &format!("replace 0 --address {}", address(&shell, 4)), &[0, 1]);
+    let file =
+        signed_as_claimed(&shell, &format!("replace 0 --address {}", address(&shell, 4)), &[0, 1]);
     shell.ok(&format!("amend submit {file} --no-wait"));
     (0..4).for_each(|server| servers.stop(server));
     drop(servers);
@@ -84,7 +85,6 @@ fn an_approval_whose_signature_the_council_keeps_is_not_called_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue C621")]
 fn an_agency_is_expelled_while_its_region_waits_for_a_newcomer() {
     let shell = with_world("--grid 1x1 --agencies 5");
     let mut servers = Servers::start(&shell, 4);
@@ -94,7 +94,6 @@ fn an_agency_is_expelled_while_its_region_waits_for_a_newcomer() {
     let file = signed(&shell, "expel agency-1 --heir agency-2", &[0, 2, 3]);
     let submit = format!("amend submit {file} --no-wait");
     let ran = eventually(|| Some(shell.run(&submit)).filter(|it| it.code != Some(3)));
-    assert!(!ran.errors.contains("in its present group"), "known issue C621");
     assert_eq!(ran.code, Some(0), "{}", ran.errors);
 }
 

@@ -90,7 +90,7 @@ fn has_lapsed(chamber: &Chamber, amendment: &Amendment) -> bool {
     else {
         return false;
     };
-    !is_witnessed(chamber.world, edition, takeover.leaver, |witness| {
+    !is_witnessed(chamber.world, edition, takeover.subject, |witness| {
         let said = takeover.absences.get(&witness);
         said.is_some_and(|it| it.unix_us.abs_diff(chamber.unix_us) <= ABSENCE_LASTS_US)
     })

@@ -51,6 +51,10 @@ pub enum AmendmentError {
     Unfinished(RegionId),
     #[error("it is not a standby's takeover of a silent server of its own agency")]
     NoTakeover,
+    #[error(
+        "it promises a seat to server {0}, which is no standby, or is of a world that has yet to be upgraded"
+    )]
+    NoSuccessor(ServerId),
     #[error("it gives a seat to server {0}, which a standby has replaced since it was drafted")]
     TakenOver(ServerId),
     #[error("it needs {0}")]
@@ -91,7 +95,7 @@ impl Amendment {
             Clause::Address { server, .. } | Clause::Retire(server) | Clause::Pardon(server) => {
                 Some([owner(server), None])
             }
-            Clause::Reseat { region, seat, server } => {
+            Clause::Reseat { region, seat, server } | Clause::Promise { region, seat, server } => {
                 Some([edition.server_at(*region, *seat).as_ref().and_then(owner), owner(server)])
             }
             Clause::Steward { region, agency } => {
@@ -151,6 +155,16 @@ impl Amendment {
     /// The regions for which its bill must hold a closing.
     pub fn closings_needed(&self, edition: &Edition) -> BTreeSet<RegionId> {
         self.reseated().filter(|it| !edition.former_group(*it).is_empty()).collect()
+    }
+
+    /// Each seat that it gives or promises, with the server that is to have it.
+    pub fn seats(&self) -> impl Iterator<Item = (RegionId, Seat, ServerId)> {
+        self.clauses.iter().filter_map(|clause| match *clause {
+            Clause::Reseat { region, seat, server } | Clause::Promise { region, seat, server } => {
+                Some((region, seat, server))
+            }
+            _ => None,
+        })
     }
 
     /// The regions whose seats it changes. One may come more than once.

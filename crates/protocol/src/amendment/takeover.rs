@@ -1,15 +1,17 @@
-//! The one amendment that no agency signs: a standby takes all the seats of a silent server of its own agency.
+//! The one amendment that no agency signs: a standby takes all the seats of a silent server of its own agency,
+//! or claims those that it has been promised.
 //!
-//! The agency gains no seat, and the others agreed when the standby was listed. It takes the word of f+1 of
+//! The agencies agreed when the standby was listed. It takes the word of f+1 of
 //! each of those groups, so whoever steals a standby's key cannot choose where it sits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::*;
 
-/// A server's word that its groups have committed for `standby_s` without a mate. It counts in one edition.
+/// A server's word that its groups have committed for `standby_s` without a mate, or are ready for a successor.
+/// It counts in one edition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Absence {
     pub unix_us: i64,
@@ -33,15 +35,23 @@ pub fn is_witnessed(
     absent: ServerId,
     is_witness: impl Fn(ServerId) -> bool,
 ) -> bool {
-    edition.hosted_by(absent).all(|region| {
-        let mates = edition.group(region).iter().filter(|it| **it != absent);
-        mates.filter(|it| is_witness(**it)).count() > world.f()
+    edition.seats_of(absent).into_iter().all(|(region, seat)| {
+        edition.others_at(region, seat).filter(|it| is_witness(*it)).count() > world.f()
     })
+}
+
+impl Edition {
+    /// The servers whose word counts in a takeover that has this subject.
+    pub fn witnesses_of(&self, subject: ServerId) -> BTreeSet<ServerId> {
+        let seats = self.seats_of(subject).into_iter();
+        seats.flat_map(|(region, seat)| self.others_at(region, seat)).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Takeover {
-    pub leaver: ServerId,
+    /// The server whose [seats](Edition::seats_of) are taken: a silent one, or the standby itself if it has been promised some.
+    pub subject: ServerId,
     pub standby: ServerId,
     /// By witness.
     pub absences: BTreeMap<ServerId, Absence>,
@@ -52,35 +62,44 @@ pub struct Takeover {
 impl Takeover {
     pub fn signed(
         edition: &Edition,
-        (leaver, standby): (ServerId, ServerId),
+        (subject, standby): (ServerId, ServerId),
         absences: BTreeMap<ServerId, Absence>,
         key: &SecretKey,
     ) -> Self {
-        let signature = key.sign(&Self::statement(edition, leaver, &absences).0);
-        Self { leaver, standby, absences, signature }
+        let signature = key.sign(&Self::statement(edition, subject, &absences).0);
+        Self { subject, standby, absences, signature }
     }
 
-    fn statement(edition: &Edition, leaver: ServerId, absences: &impl BorshSerialize) -> Hash {
-        Hash::of(Domain::Takeover, &(edition.hash(), leaver, absences))
+    fn statement(edition: &Edition, subject: ServerId, absences: &impl BorshSerialize) -> Hash {
+        Hash::of(Domain::Takeover, &(edition.hash(), subject, absences))
     }
 
     /// The only amendment that may hold it.
     pub fn amendment(&self, edition: &Edition) -> Amendment {
-        let reseat = |region| {
-            let seat = edition.seat_of(region, self.leaver)?;
-            Some(Clause::Reseat { region, seat, server: self.standby })
-        };
-        let reseats = edition.hosted_by(self.leaver).filter_map(reseat);
+        let reseat = |(region, seat)| Clause::Reseat { region, seat, server: self.standby };
+        let reseats = edition.seats_of(self.subject).into_iter().map(reseat);
         let clauses = [Clause::TakeOver(Box::new(self.clone()))].into_iter().chain(reseats);
         Amendment::to(edition, clauses.collect())
     }
 
-    /// Whether these two servers may change places, whoever says so.
+    /// Whether the standby claims the seats that it has been promised.
+    pub fn is_claim(&self) -> bool {
+        self.subject == self.standby
+    }
+
+    /// Whether the standby may have these seats, whoever says so. A successor may have no others.
     pub(crate) fn is_allowed(&self, edition: &Edition) -> bool {
+        let is_stand_in = || {
+            edition.hosted_by(self.subject).next().is_some()
+                && edition.agency_of(self.subject) == edition.agency_of(self.standby)
+        };
         edition.plays_format11()
             && edition.is_standby(self.standby)
-            && edition.hosted_by(self.leaver).next().is_some()
-            && edition.agency_of(self.leaver) == edition.agency_of(self.standby)
+            && if edition.successors().contains(&self.standby) {
+                self.is_claim()
+            } else {
+                is_stand_in()
+            }
     }
 }
 
@@ -108,14 +127,14 @@ impl Verifier {
     pub(crate) fn takeover(
         &mut self,
         edition: &Edition,
-        takeover @ Takeover { leaver, standby, absences, signature }: &Takeover,
+        takeover @ Takeover { subject, standby, absences, signature }: &Takeover,
     ) -> Result<(), AmendmentError> {
-        self.word(edition, *standby, Takeover::statement(edition, *leaver, absences), signature)?;
+        self.word(edition, *standby, Takeover::statement(edition, *subject, absences), signature)?;
         if !takeover.is_allowed(edition)
-            || !is_witnessed(self.world(), edition, *leaver, |it| absences.contains_key(&it))
+            || !is_witnessed(self.world(), edition, *subject, |it| absences.contains_key(&it))
         {
             return Err(AmendmentError::NoTakeover);
         }
-        Ok(absences.iter().try_for_each(|(by, it)| self.absence(edition, (*by, *leaver), it))?)
+        Ok(absences.iter().try_for_each(|(by, it)| self.absence(edition, (*by, *subject), it))?)
     }
 }

@@ -49,7 +49,6 @@ fn invalid_blocks_are_named_and_change_nothing() {
         ..idle(1)
     };
     let cases = [
-        (idle(0), Ticks),
         (idle(41), Ticks),
         (rejoins(4, 1), NoSuchSeat(Seat(4))),
         (rejoins(0, 5), TooManyRejoins),

@@ -76,10 +76,11 @@ fn edit_frozen(state: &mut Checkpoint, change: impl FnOnce(&mut Entity)) {
 
 #[test]
 fn a_checkpoint_is_restored_up_to_each_bound_and_no_further() {
-    let changes: [fn(&mut Checkpoint, u32); 11] = [
+    let changes: [fn(&mut Checkpoint, u32); 12] = [
         |it, over| it.region = RegionId(over as u16),
         |it, over| edit_header(it, |header| header.region = RegionId(over as u16)),
-        |it, over| edit_header(it, |header| header.height = Height(7 + over)),
+        |it, over| edit_header(it, |header| header.height = Height(1 - over)),
+        |it, over| edit_header(it, |header| header.first_tick = header.last_tick.plus(over)),
         |it, over| edit_header(it, |header| header.leader = Seat(3 + over as u8)),
         |it, over| it.residents.resize(1 + over as usize, it.residents[0].clone()),
         |it, over| {

@@ -107,7 +107,7 @@ fn a_key_that_is_retired_without_a_tick_loses_its_waiting_commands_in_the_next()
     let command = land.command(Order::Awaiting { id: FIRST, from: A, until, action });
     land.queue(B, 0, 1, &command);
     land.run(1);
-    let rekey = Clause::Rekey { agency: AgencyId(0), key: SecretKey::from_seed([60; 32]).public() };
+    let rekey = Clause::Rekey { agency: AgencyId(0), key: SecretKey::from_seed([61; 32]).public() };
     let amendments = [land.enact(&[rekey]), land.enact(&[admission()])];
     let region = &mut land.regions[B.index()];
     let played = region.tip();

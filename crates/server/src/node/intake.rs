@@ -68,6 +68,8 @@ pub(super) struct Intake<'a> {
 impl Intake<'_> {
     pub fn on_event(&mut self, event: LinkEvent) {
         match event {
+            LinkEvent::Frame(Link::Server(from), _)
+                if self.router.control.members.is_only_told(from) => {}
             // An amendment may yet make it a contact, and a connection that has missed a frame is useless.
             LinkEvent::Frame(link @ Link::Server(from), _)
                 if !self.router.control.members.contacts().contains(&from) =>

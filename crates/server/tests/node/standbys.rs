@@ -104,6 +104,32 @@ fn a_server_that_died_before_a_pause_is_replaced_in_it() {
 }
 
 #[test]
+fn a_server_that_comes_back_after_a_takeover_learns_that_it_is_retired_and_nothing_later() {
+    let mut crews = with_standby();
+    let stale = crews.fixture.world.detached();
+    crews.switch_off(DEAD);
+    crews.run_ms(WAIT_MS + 8_000);
+    let bill = crews.fixture.bill(steward(crews.fixture.world.edition(), 2), &[1, 2, 3]);
+    assert!(enacts(&mut crews, &bill, 2_000));
+    let current = std::mem::replace(&mut crews.fixture.world, stale);
+    crews.switch_on(DEAD);
+    crews.fixture.world = current;
+    assert!(crews.node(5).peers().contains(&ServerId(DEAD)));
+    crews.run_ms(4_000);
+    assert_eq!(crews.node(DEAD).world().edition().id(), EditionId(1));
+    assert!(crews.node(DEAD).status().replicas.is_empty());
+    assert!(!crews.node(5).peers().contains(&ServerId(DEAD)));
+}
+
+#[test]
+fn a_standby_stands_by_only_while_it_hears_the_council() {
+    let mut crews = with_standby();
+    assert!(crews.node(SPARE).is_standing_by(crews.testnet.now));
+    crews.run_linking(4_000, |from, to| from > 1 || to != SPARE);
+    assert!(!crews.node(SPARE).is_standing_by(crews.testnet.now));
+}
+
+#[test]
 fn a_server_that_only_the_standby_and_one_mate_miss_keeps_its_seats() {
     let mut crews = with_standby();
     crews.run_linking(3 * WAIT_MS, |from, to| from != DEAD || ![SPARE, 5].contains(&to));

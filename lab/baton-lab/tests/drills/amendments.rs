@@ -54,8 +54,8 @@ fn a_dead_server_and_then_a_live_one_are_replaced_and_the_newcomers_vote() {
     let is_signed_by_a_newcomer = drill.blocks().any(|block| {
         let mut seats = block.commit.certificate.seals.iter().map(|(seat, _)| *seat);
         match block.header().edition {
-            EditionId::FIRST => false,
-            EditionId(1) => seats.any(|seat| seat == Seat(1)),
+            EditionId(0 | 1) => false,
+            EditionId(2 | 3) => seats.any(|seat| seat == Seat(1)),
             _ => seats.any(|seat| [Seat(1), Seat(2)].contains(&seat)),
         }
     });

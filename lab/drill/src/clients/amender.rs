@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_amend::{Change, Conditions, NewServer, Submitter, review};
 use baton_client::{Client, Report};
 use baton_console::OutcomeUnknown;
-use baton_protocol::{Agency, AgencyId, AmendmentError, Clause, RegionId, ServerId};
+use baton_protocol::{Agency, AgencyId, AmendmentError, RegionId, ServerId};
 use baton_setup::Draft;
 use baton_transport::now;
 
@@ -54,7 +54,8 @@ impl Amender<'_> {
             return Ok(amended);
         }
         let draft = self.enact(number)?;
-        amended.regions = draft.steps().flat_map(|step| step.amendment.reseated()).collect();
+        amended.regions =
+            draft.steps().flat_map(|step| step.amendment.seats()).map(|it| it.0).collect();
         if amended.regions.is_empty() {
             amended.regions = self.context.stage().world.region_ids().collect();
         }
@@ -128,10 +129,8 @@ impl Amender<'_> {
             return Ok(false);
         }
         let mut filled = BTreeMap::<ServerId, BTreeSet<RegionId>>::new();
-        for clause in draft.steps().flat_map(|step| &step.amendment.clauses) {
-            if let Clause::Reseat { region, server, .. } = *clause {
-                filled.entry(server).or_default().insert(region);
-            }
+        for (region, _, server) in draft.steps().flat_map(|step| step.amendment.seats()) {
+            filled.entry(server).or_default().insert(region);
         }
         let reports = client.status(&Vec::from_iter(filled.keys().copied()), PATIENCE).wait()?;
         let votes = |report: &Option<Report>, region: &RegionId| {

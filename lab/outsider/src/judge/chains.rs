@@ -40,7 +40,7 @@ impl<'a> Chains<'a> {
             if !header.has_ticks() && ours.is_none() {
                 let parent = chains
                     .at_tick(header.region, header.last_tick)
-                    .filter(|_| header.parent != Hash::ZERO);
+                    .filter(|_| header.parent.0 != [0; 32]);
                 let follows = parent.is_none_or(|it| header.parent.0 == hash(Domain::Header, it));
                 verdict.case(Promise::OneChain, follows, || format!("{} forks", place(header)));
                 continue;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use baton_amend::{Change, Conditions, NewServer};
 use baton_audit::{Entry, Intent};
 use baton_protocol::{
-    Action, Agency, AgencyId, Amendment, Command, Commands, EditionId, EntityId, Hashed, Moment,
-    Order, Party, Request, Seal, ServerId, SignedCommands, encode,
+    Action, Agency, AgencyId, Amendment, Clause, Command, Commands, EditionId, EntityId, Hashed,
+    Moment, Order, Party, Request, Seal, ServerId, SignedCommands, encode,
 };
 
 use super::Operators;
@@ -59,10 +59,14 @@ impl Operators {
         };
         let sound = edition.active_servers().filter(|it| !is_faulty(it)).collect();
         let conditions = Conditions { sound, entities: vec![0; world.regions().len()] };
-        // The rules allow an admission and its seats in one amendment, which is the harder case.
+        // The rules allow an admission that gives its seats at once, which is the harder case.
         let draft = change.draft(world, &conditions).ok()?;
         let clauses = draft.steps().flat_map(|step| step.amendment.clauses.clone());
-        Some(Amendment::to(edition, clauses.collect()))
+        let at_once = |clause| match clause {
+            Clause::Promise { region, seat, server } => Clause::Reseat { region, seat, server },
+            other => other,
+        };
+        Some(Amendment::to(edition, clauses.map(at_once).collect()))
     }
 
     /// Sends one command to some of a region's servers, under the key that some agency had in some edition.

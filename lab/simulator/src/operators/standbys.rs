@@ -14,6 +14,8 @@ use crate::{
 
 /// The seeds from this one up to the long storms' have standbys, which wait for five seconds.
 pub const FIRST_STANDBY_SEED: u64 = 2_500_000_000_000;
+/// In those from this one on, the operators promise the standby its seats, and destroy no server.
+pub const FIRST_SUCCESSOR_SEED: u64 = 2_750_000_000_000;
 
 impl Operators {
     /// If the amendment replaces a server within its agency, destroys that and returns the listing alone.
@@ -26,6 +28,15 @@ impl Operators {
     ) -> Option<Amendment> {
         let edition = self.stage.world.edition();
         let Clause::AddServer { agency, .. } = amendment.clauses[0] else { return None };
+        if self.makes_promises {
+            for clause in &mut amendment.clauses {
+                if let Clause::Reseat { region, seat, server } = *clause {
+                    *clause = Clause::Promise { region, seat, server };
+                    self.awaited_takeover = Some((server, server));
+                }
+            }
+            return Some(amendment);
+        }
         let leaver = edition.seated_servers().into_iter().find(|it| outcome.is_retired(*it))?;
         let server = &mut servers[leaver.index()];
         (edition.agency_of(leaver) == agency).then_some(())?;
@@ -41,6 +52,11 @@ impl Operators {
     pub(super) fn check_taken_over(&self, servers: &[Server]) -> Result<(), Failure> {
         let Some((leaver, standby)) = self.awaited_takeover else { return Ok(()) };
         let edition = self.stage.world.edition();
+        if leaver == standby {
+            let is_excused = servers.get(standby.index()).is_none_or(may_never_come);
+            require!(is_excused, "server {standby} has not claimed the seats that it was promised");
+            return Ok(());
+        }
         let others = edition.active_servers().filter(|it| *it != leaver);
         let mut own = others.filter(|it| edition.agency_of(*it) == edition.agency_of(leaver));
         require!(

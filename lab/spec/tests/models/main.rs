@@ -16,6 +16,7 @@ mod recorders;
 mod rejoin;
 mod reseat;
 mod search;
+mod successor;
 mod takeover;
 mod unlock;
 mod waiting;

@@ -42,10 +42,15 @@ impl Wording {
                         .into(),
                 ),
             };
+            let mut does =
+                [terms_changed(before, after)?, differences(world, before, after)].concat();
+            if amendment.clauses.iter().any(|it| matches!(it, Clause::Promise { .. })) {
+                does.push("changes no group until its new server is running".into());
+            }
             sequel = Some(Box::new(Self {
                 number: amendment.number(),
                 hash: amendment.hash(),
-                does: [terms_changed(before, after)?, differences(world, before, after)].concat(),
+                does,
                 signed_by: seals.keys().map(|agency| after.agency(*agency).name.clone()).collect(),
                 needs,
                 is_enacted,

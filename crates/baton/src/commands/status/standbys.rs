@@ -36,9 +36,9 @@ impl StandbysView {
         };
         let takeovers = world.amendments_after(EditionId::FIRST).filter_map(|enacted| {
             let amendment = &enacted.bill.amendment;
-            let takeover = amendment.takeover()?;
+            let takeover = amendment.takeover().filter(|it| !it.is_claim())?;
             let [standby, retired] =
-                [takeover.standby, takeover.leaver].map(|it| ServerView::new(world, it));
+                [takeover.standby, takeover.subject].map(|it| ServerView::new(world, it));
             Some(TakeoverRow { epoch: amendment.number(), standby, retired })
         });
         Self {

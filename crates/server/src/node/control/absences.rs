@@ -1,11 +1,12 @@
-//! A seated server's part in a takeover: it tells an agency's standbys of a mate that has long been silent.
+//! A seated server's part in a takeover: it tells an agency's standbys of a mate that has long been silent,
+//! and a successor that its groups are ready for it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use baton_group::{AbsenceReport, CouncilMessage, Envelope, Message};
+use baton_group::{AbsenceReport, CouncilMessage, Crew, Envelope, Message};
 use baton_protocol::*;
 
 use crate::{
@@ -21,7 +22,7 @@ pub(super) struct Absences {
     moved: BTreeMap<RegionId, (Tick, Moment)>,
     reviewed: Moment,
     next_report: Moment,
-    /// The mates that we report.
+    /// The mates and the successors that we report.
     absent: BTreeSet<ServerId>,
 }
 
@@ -32,7 +33,7 @@ impl Absences {
 
     /// The standbys that we report to.
     pub fn contacts<'a>(&'a self, edition: &'a Edition) -> impl Iterator<Item = ServerId> + 'a {
-        self.absent.iter().flat_map(|it| edition.standbys_of(edition.agency_of(*it)))
+        self.absent.iter().flat_map(|it| takers(edition, *it))
     }
 
     /// Call it at each heartbeat. Returns whether our contacts have changed.
@@ -53,12 +54,42 @@ impl Absences {
         let is_absent = |(mate, missed): &(&ServerId, &Duration)| {
             **missed >= world.standby_wait() && !stalled.contains(mate)
         };
-        let absent = BTreeSet::from_iter(self.missed.iter().filter(is_absent).map(|it| *it.0));
+        let mut absent = BTreeSet::from_iter(self.missed.iter().filter(is_absent).map(|it| *it.0));
+        absent.extend(self.successors(now, world.edition(), services.me, crews));
         if now >= self.next_report && !absent.is_empty() {
             self.next_report = now + REPORT_EVERY;
             absent.iter().for_each(|mate| report(services, *mate, unix_us));
         }
         std::mem::replace(&mut self.absent, absent) != self.absent
+    }
+
+    /// Those that have been promised another seat in our groups, if all of those could hand it over.
+    fn successors(
+        &self,
+        now: Moment,
+        edition: &Edition,
+        me: ServerId,
+        crews: &Crews,
+    ) -> BTreeSet<ServerId> {
+        let is_at_work = |crew: &Crew| {
+            crew.replicas().next().is_some_and(|replica| {
+                replica.standing().votes()
+                    && (self.has_moved(now, replica.region()) || crew.can_idle(now))
+            })
+        };
+        let ours = edition
+            .promises()
+            .filter(|(region, seat, _)| edition.others_at(*region, *seat).any(|it| it == me));
+        let (mut all, mut held_up) = (BTreeSet::new(), BTreeSet::new());
+        for (region, _, successor) in ours {
+            all.insert(successor);
+            held_up.extend((!crews.of(region).is_some_and(is_at_work)).then_some(successor));
+        }
+        &all - &held_up
+    }
+
+    fn has_moved(&self, now: Moment, region: RegionId) -> bool {
+        self.moved.get(&region).is_some_and(|(_, at)| now - *at < SILENT_AFTER)
     }
 
     /// The members of those of our groups that have not committed lately. A group that has halted cannot hand
@@ -76,7 +107,7 @@ impl Absences {
             if tick > moved.0 {
                 *moved = (tick, now);
             }
-            if now - moved.1 >= SILENT_AFTER || !replica.standing().votes() {
+            if !self.has_moved(now, region) || !replica.standing().votes() {
                 let goes_on = crew.can_idle(now) && replica.standing().votes();
                 // A pause takes `SILENT_AFTER` to notice.
                 let fell_earlier =
@@ -90,13 +121,21 @@ impl Absences {
     }
 }
 
+/// The standbys that may take this server's seats.
+fn takers(edition: &Edition, subject: ServerId) -> Vec<ServerId> {
+    match edition.is_standby(subject) {
+        true => vec![subject],
+        false => edition.standbys_of(edition.agency_of(subject)).collect(),
+    }
+}
+
 /// A leaver deletes its replicas, so only a mate that has their history speaks for a takeover.
 fn report(services: &mut Services, absent: ServerId, unix_us: i64) {
     let Services { world, me, store, verifier, signer, sender, .. } = services;
     let edition = world.edition();
-    let standbys = Vec::from_iter(edition.standbys_of(edition.agency_of(absent)));
-    let shared = edition.hosted_by(absent).filter(|it| edition.seat_of(*it, *me).is_some());
-    let shared = Vec::from_iter(shared);
+    let (standbys, seats) = (takers(edition, absent), edition.seats_of(absent).into_iter());
+    let shared =
+        Vec::from_iter(seats.map(|(it, _)| it).filter(|it| edition.seat_of(*it, *me).is_some()));
     if standbys.is_empty() || shared.iter().any(|it| store.history().lacks_history(*it)) {
         return;
     }

@@ -10,6 +10,7 @@ use baton_protocol::*;
 
 use super::{
     absences::Absences,
+    farewells::Farewells,
     standby::{self, Standby},
 };
 use crate::{
@@ -38,7 +39,8 @@ pub(in crate::node) struct Members {
     shown: BTreeMap<ServerId, EditionId>,
     absences: Absences,
     pub(super) standby: Standby,
-    /// Whether those two want other contacts.
+    farewells: Farewells,
+    /// Whether those three want other links.
     needs_links: bool,
     /// The standbys that hear our heartbeats.
     watchers: BTreeSet<ServerId>,
@@ -47,6 +49,26 @@ pub(in crate::node) struct Members {
 impl Members {
     pub fn contacts(&self) -> &BTreeSet<ServerId> {
         &self.contacts
+    }
+
+    /// Our contacts, and the retired servers that we have yet to tell so.
+    pub fn links(&self) -> BTreeSet<ServerId> {
+        self.contacts.iter().copied().chain(self.farewells.links()).collect()
+    }
+
+    pub fn is_only_told(&self, server: ServerId) -> bool {
+        self.farewells.links().any(|it| it == server) && !self.contacts.contains(&server)
+    }
+
+    /// Whether we are a standby, by a quorum of the council that knows of no amendment which we lack.
+    pub fn is_standing_by(&self, now: Moment, world: &World, me: ServerId) -> bool {
+        let (edition, council) = (world.edition(), world.edition().council());
+        let agrees = |it: &&ServerId| {
+            self.standby.hears(now, **it) && !self.offers.is_ahead(world, Party::Server(**it))
+        };
+        edition.is_standby(me)
+            && !edition.successors().contains(&me)
+            && council.servers().iter().filter(agrees).count() >= council.quorum()
     }
 
     pub fn watchers(&self) -> &BTreeSet<ServerId> {
@@ -64,8 +86,9 @@ impl Members {
         services: &mut Services,
         crews: &Crews,
     ) {
-        self.needs_links |=
-            self.absences.review(time, services, crews) | self.standby.review(time.0, services);
+        self.needs_links |= self.absences.review(time, services, crews)
+            | self.standby.review(time.0, services)
+            | self.farewells.review(time.0, services);
     }
 
     pub fn alarm(&self) -> Moment {
@@ -74,6 +97,7 @@ impl Members {
 
     pub(super) fn on_up(&mut self, server: ServerId) {
         self.shown.remove(&server);
+        self.farewells.on_up(server);
     }
 
     /// Makes durable any amendment or closing that is new since the last call.
@@ -138,6 +162,7 @@ impl Members {
         }
         self.watchers = standby::watchers(world, services.me, !colleagues.is_empty());
         contacts.extend(self.absences.contacts(world.edition()).chain(self.watchers.clone()));
+        self.farewells.regroup(services);
         self.needs_links = false;
         services.shares.deal(world, &mates, &contacts);
         self.contacts = contacts;

@@ -4,6 +4,7 @@
 mod absences;
 mod convictions;
 mod council;
+mod farewells;
 pub(super) mod members;
 mod standby;
 

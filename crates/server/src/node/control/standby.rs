@@ -1,5 +1,6 @@
 //! A standby's part in a takeover. It hears the council and its own agency's servers. When one of those has
-//! long been silent, it gathers the word of that server's mates, and sends the council the bill.
+//! long been silent, it gathers the word of that server's mates, and sends the council the bill. One that has been
+//! promised seats does the same for those, at once.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -59,10 +60,14 @@ impl Standby {
         self.heard.insert(from, now);
     }
 
+    pub fn hears(&self, now: Moment, server: ServerId) -> bool {
+        self.heard.get(&server).is_some_and(|at| now - *at < SILENT_AFTER)
+    }
+
     /// `None` unless we are a standby that hears the council. One that does not may have missed amendments.
     pub fn contacts(&self, edition: &Edition, me: ServerId) -> Option<BTreeSet<ServerId>> {
         (self.hears_council && edition.is_standby(me)).then(|| {
-            let witnesses = self.cases.keys().flat_map(|it| edition.mates_of(*it));
+            let witnesses = self.cases.keys().flat_map(|it| edition.witnesses_of(*it));
             let seats = edition.council().servers().iter().copied();
             seated_of_agency(edition, me).chain(seats).chain(witnesses).collect()
         })
@@ -81,6 +86,7 @@ impl Standby {
             self.cases.clear();
         }
         let dead = self.find_dead(now, &world, me);
+        let dead = if edition.successors().contains(&me) { vec![me] } else { dead };
         self.cases.retain(|server, _| dead.contains(server));
         dead.iter().for_each(|server| _ = self.cases.entry(*server).or_default());
         if now >= self.next_bill
@@ -99,12 +105,11 @@ impl Standby {
     /// after that, since some boot later than others.
     fn find_dead(&mut self, now: Moment, world: &World, me: ServerId) -> Vec<ServerId> {
         let (edition, council) = (world.edition(), world.edition().council());
-        let hears = |it: &ServerId| self.heard.get(it).is_some_and(|at| now - *at < SILENT_AFTER);
         let ours = Vec::from_iter(seated_of_agency(edition, me));
-        let silent = Vec::from_iter(ours.iter().copied().filter(|it| !hears(it)));
+        let silent = Vec::from_iter(ours.iter().copied().filter(|it| !self.hears(now, *it)));
         let is_outage = silent.len() > (ours.len() / 4).clamp(1, DEATHS_AT_ONCE_MAX);
         self.hears_council =
-            council.servers().iter().filter(|it| hears(it)).count() >= council.quorum();
+            council.servers().iter().filter(|it| self.hears(now, **it)).count() >= council.quorum();
         self.calm_since =
             self.calm_since.or(Some(now)).filter(|_| self.hears_council && !is_outage);
         let is_dead = |server: &ServerId| {
@@ -139,14 +144,15 @@ impl Standby {
         let edition = world.edition();
         let is_current = id == edition.id() && id == self.edition;
         let Some(case) = self.cases.get_mut(&absent).filter(|_| is_current) else { return Ok(()) };
-        if !edition.mates_of(absent).contains(&from) {
+        if !edition.witnesses_of(absent).contains(&from) {
             return Ok(());
         }
         verifier.absence(edition, (from, absent), &absence)?;
         case.absences.insert(from, (absence, now));
+        let seats = edition.seats_of(absent);
         for commit in closings {
             let Header { region, edition: by, .. } = *commit.header;
-            if edition.seat_of(region, absent).is_some()
+            if seats.iter().any(|(it, _)| *it == region)
                 && (edition.roster_since(region)..=id).contains(&by)
                 && !case.closings.contains_key(&region)
             {
