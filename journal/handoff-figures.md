@@ -46,6 +46,25 @@ The same again, with `fd703d30`. All audits passed. The machine waited long for 
 
 **So the collapse on short CPU is not cured.** The crowd crosses sooner in each pair, but still waits for seconds, and the bystanders are no better off. The manual has these runs, and `field-f2`'s above.
 
+## With sketches, fewer packets and the pacer's excuse
+
+The same again, with `71648103`. All audits passed, and every command was answered. The old code's first run waited 71 s for its host, and no other over 7. The manual has these, and `field-f2` from [the packets' entry](packets.md).
+
+| p99 | `e46d6d56` | `71648103` | aim |
+| --- | --- | --- | --- |
+| `field`, 15 s: handoff | 96, 96, 97 | **25, 23, 25** | 35 |
+| transfer | 146, 146, 147 | 75, 73, 75 | 85 |
+| command | 185, 191, 185 | 177, 168, 165 | 150, missed |
+| cores; MB/s; MB | 6.1; 26; 2,420 | 6.8; 27; 2,680 | 3.8 and 20, missed |
+| `field-stampede`, 20 s: the crowd | 591, 517, 375 | **192, 183, 179** | 200 |
+| transfer, of all handoffs | 593, 552, 402 | 210, 232, 219 | |
+| its bystanders' lag | 356, 319, 233 | 126, 165, 119 | 125, missed twice |
+| the same on 12 cores: the crowd | 15,438, 4,282, 8,016 | **1,710, 1,044, 614** | 500, missed |
+| transfer, of all handoffs | 15,419, 4,270, 7,970 | 1,712, 1,075, 662 | |
+| its bystanders' lag | 1,755, 695, 537 | 1,296, 678, 425 | |
+
+An earlier comparison, of `1263b8a4` with `5e2a5e5d`, which still had huge pages, gave the crowd 336, 176, 176 and 361, 158, 167 on 32 cores. So a run can miss 200 by far. On 12 cores it gave 4,970, 5,075, 6,242 and 622, 949, 882.
+
 ## Figures of `e46d6d56` that have no newer run
 
 An AMD EPYC of 32 cores ran 2 million entities on 40 servers, with the clients and the audit: `baton-lab run scenarios/NAME.toml --set duration_s=25`. The `field` scenarios imitate links of 30 ms.
