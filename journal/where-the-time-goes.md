@@ -123,3 +123,22 @@ These are cuts of `cinderline-field.toml`, with its stampede and no fault, built
 
 A transfer is up to 50 more. [Visits](visits.md) made the difference in reports. The second run's late groups were neighbours on the map and made their blocks, so their observer was probably late.
 In the first, [the pages](many-pages.md) waited 14 s for a view. A new gateway had the whole world's density in 1.5 s, and a name in 1.6 s.
+
+### The five minutes, at `71648103`
+
+`cinderline-field.toml` was played whole, with its faults, drivers of 8 cores, eight recorders, 500 pages and a reader. **It has no verdict, and no figure for handoffs or reports.**
+The judge took in only half of real time, and was killed when it had filled its 32 GB.
+
+| | |
+| --- | --- |
+| servers | 161 cores. They sent clients 849 MB/s, and each other 217, of the 1,500 that their links carry |
+| recorders | **up to 133 to 153 s behind, and one 320 s** |
+| the pages' gateway | 6 cores and 8.8 GB |
+| a page's median wait | **7.6 s for a view,** 1 s for the status, and 41 ms for the density. None of the 26 pages that were due a check could be checked |
+| a page's traffic | 0.4 to 0.7 Mbit/s |
+| a new gateway's first density | 1.2 s, and exact |
+| a name | 2 s from cold, and then 830 ms |
+| a watch of all aircraft | a p99 lag of 601 ms, on 5 MB/s and 79 MB |
+| a snapshot of 1,024 regions | timed out after 98 s |
+
+Why the recorders fell behind was not traced. In the run of 100 s, whose reports nearly all failed, they had kept within 6.3 s.

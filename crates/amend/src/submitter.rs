@@ -1,6 +1,7 @@
 //! Has the council enact a signed draft, step by step.
 
 use std::{
+    cell::Cell,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -175,7 +176,16 @@ impl Submitter<'_> {
             amendment
                 .check_signers(world, &step.seals.keys().copied().collect())
                 .context(REFUSED)?;
-            check_quorums(world, amendment, &reports, |it| self.edition_of(it)).context(REFUSED)?;
+            let has_waited = Cell::new(false);
+            let commits = |it| self.edition_of(it).inspect(|_| has_waited.set(true));
+            match check_quorums(world, amendment, &reports, commits) {
+                // The group began to vote while we waited, so what its servers said before is stale.
+                Err(_) if has_waited.get() => {
+                    check_quorums(world, amendment, &self.survey_for(step)?, commits)
+                }
+                verdict => verdict,
+            }
+            .context(REFUSED)?;
             check_addresses(world, step, &reports).context(REFUSED)?;
             let bill = self
                 .bill(&Draft { amendment: amendment.clone(), ..step.clone() })
