@@ -61,7 +61,9 @@ def run(name: str, command: Sequence[str], deadline_s: float, folder: Path = ROO
         elif child.returncode < 0:
             print(f"\nIt was ended by signal {-child.returncode}.", file=log)
     wall_s = time.monotonic() - began
-    return Outcome(name, child.returncode == 0, wall_s, usage.ru_utime + usage.ru_stime)
+    # A script that sees its children killed can exit with 0 before its own turn comes.
+    passed = child.returncode == 0 and not is_overdue
+    return Outcome(name, passed, wall_s, usage.ru_utime + usage.ru_stime)
 
 
 def unfinished_tests(output: str) -> list[str]:
