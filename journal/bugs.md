@@ -548,7 +548,7 @@ These bugs were found before `b7cb232`, and each entry describes the code of its
   1000000007206, 1000000007281, 1000000007293, 1000000007338 and 1000000007974. None was a halt. In each, an attacker made heavy blocks, and one server with a link of 2 to 5 MB/s had fallen behind.
 - **Cause.** An answer of a megabyte took longer than its timeout, so the next mate was asked for the same, and all of them shared the link. Late answers were thrown away, or taken for a refusal of the
   next request. A replica was also sent batches that it had. [`requester.md`](requester.md#a-link-that-is-slower-than-the-timeout) has the designs and the figures.
-- **The test was wrong too,** in six of them: the link could not have carried even one copy of what the attacker caused. The simulator now measures that, and widens such a link ([`testing.md`](../docs/design/testing.md)).
+- **The test was wrong too,** in six of them: the link could not have carried even one copy of what the attacker caused. The simulator now measures that, and widens such a link ([`testing.md`](../lab/suite/README.md)).
 - **Tests.** `a_link_that_is_slower_than_the_timeout_is_not_filled_with_copies`, `an_answer_that_took_many_timeouts_is_taken_and_meanwhile_few_mates_are_asked`,
   `blocks_that_another_mate_gave_first_do_not_start_a_download`, `a_mate_is_not_given_the_batches_that_it_has`, `batches_that_have_yet_to_leave_are_not_sent_again_for_a_want`,
   `a_replica_that_is_behind_does_not_ask_a_neighbour_for_the_batches_that_its_blocks_hold`.

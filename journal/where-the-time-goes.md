@@ -66,6 +66,10 @@ With a million reports a second, 96% of them failed, since each feeder read ever
 
 What do the calm, the peak and the five minutes with reports, recorders and pages take with all of those changes, in the profile that ships?
 
+## A sixth question
+
+Why do the recorders, the pages' gateway, the feeders and the judge fall behind? One machine cannot give them 200 distant, busy groups to read. So a short cut of the five minutes is played with a profiler on each kind of machine.
+
 ## After the changes
 
 Each column is one audited run, counted as above by [`lab/rehearsal`](../lab/rehearsal/README.md), and every command was answered. `8fe805de` was built with no LTO, and `71648103` with the profile `dist`.
