@@ -1,4 +1,4 @@
-.PHONY: build package guided web map demo bench bench-readers planted planted-check bug-index mutants fuzz outsider witness test test-venv test-build \
+.PHONY: build package guided web map demo bench bench-readers planted planted-check bug-index mutants fuzz seeds outsider witness test test-venv test-build \
 	test-lints test-docs test-product test-web test-simulated test-processes test-clients test-bridges test-witness test-outsider
 
 # `make build PROFILE=dist` builds for a package, into target/dist.
@@ -175,6 +175,18 @@ FUZZ_JOBS = 4
 
 fuzz:
 	lab/fuzz/run $(FUZZ_SECONDS) $(FUZZ_JOBS)
+
+# Simulator seeds of every kind: `make seeds FIRST=1000000 [COUNT=50000] [JOBS=8]`. Each failure is shown
+# as it comes, with the command that replays it, and is kept in target/seeds.
+FIRST = 0
+COUNT = 1000
+
+seeds: SHELL = bash
+seeds:
+	cargo build --profile $(PROFILE) --locked --package baton-lab
+	@mkdir -p target/seeds
+	set -o pipefail; target/$(PROFILE)/baton-lab simulate --mixed $(if $(JOBS),--jobs $(JOBS)) \
+		--seeds $(FIRST)..$$(($(FIRST) + $(COUNT))) 2>&1 | tee target/seeds/$(FIRST)-$(COUNT).log
 
 # The independent check: every promise, against what clients saw while servers failed under load.
 SEED = 1

@@ -16,6 +16,7 @@ mod faults;
 mod inbox;
 mod judge;
 mod links;
+mod mix;
 mod network;
 mod operators;
 mod server;
@@ -35,6 +36,7 @@ pub use faults::{
 };
 pub use judge::Failure;
 pub use links::LinkSizes;
+pub use mix::{MIXED_NUMBERS, mixed_seed};
 pub use operators::{
     CONSORTIUM_SEEDS, FIRST_AMENDED_SEED, FIRST_STANDBY_SEED, FIRST_SUCCESSOR_SEED,
 };

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, fmt, num::NonZeroUsize, ops::Range, process::ExitCode, thread};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use baton_protocol::Hash;
-use baton_simulator::{Failure, LinkSizes, sweep};
+use baton_simulator::{Failure, LinkSizes, MIXED_NUMBERS, mixed_seed, sweep};
 use serde::Serialize;
 use tracing::subscriber::{NoSubscriber, with_default};
 
@@ -15,6 +15,7 @@ use crate::output::{Output, exit_code, listed};
 #[command(after_help = "\
 Examples:
   baton-lab simulate --seeds 0..1000
+  baton-lab simulate --seeds 0..1000 --mixed
   baton-lab simulate --seed 7 --log debug
 
 Exits with 0 if every seed passed, and 1 if one failed or needed a larger link.")]
@@ -25,6 +26,9 @@ pub struct Simulate {
     /// The seeds from A up to, but not including, B
     #[arg(long, value_name = "A..B", value_parser = range)]
     seeds: Option<Range<u64>>,
+    /// Spread the seeds over every kind, by adding to each number the kinds that it draws
+    #[arg(long, conflicts_with = "seed")]
+    mixed: bool,
     /// How many seeds to run at once [default: one for each core]
     #[arg(long, short)]
     jobs: Option<NonZeroUsize>,
@@ -63,6 +67,9 @@ impl Simulate {
         let sizes = if self.demanded_links { LinkSizes::AsDemanded } else { LinkSizes::AsDrawn };
         let summary = match self.seeds {
             Some(seeds) => {
+                let fits = !self.mixed || seeds.end <= MIXED_NUMBERS;
+                ensure!(fits, "--mixed takes only numbers below {MIXED_NUMBERS}");
+                let seeds = seeds.map(|it| if self.mixed { mixed_seed(it) } else { it });
                 with_default(NoSubscriber::new(), || sweep(seeds, sizes, jobs, complain))
             }
             None => sweep(self.seed, sizes, jobs, complain),
