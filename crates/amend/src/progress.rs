@@ -1,6 +1,9 @@
 //! How far the groups have got with the amendments, by what their servers say.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use anyhow::{Result, ensure};
 use baton_client::{Client, GroupReport, Report};
@@ -108,6 +111,23 @@ pub fn check_quorums(
         );
     }
     amendment.seats().try_for_each(|(region, ..)| check_history(world, amendment, reports, region))
+}
+
+/// The verdict of [`check_quorums`]. If a group began to vote while that waited, what its servers had
+/// said is stale, so a refusal stands only if a new `survey` bears it out. It fails if that does.
+pub fn check_quorums_afresh(
+    world: &World,
+    amendment: &Amendment,
+    reports: &Reports,
+    commits: impl Fn(RegionId) -> Option<EditionId>,
+    survey: impl FnOnce() -> Result<Vec<(ServerId, Option<Report>)>>,
+) -> Result<Result<()>> {
+    let has_waited = Cell::new(false);
+    let commits = |it| commits(it).inspect(|_| has_waited.set(true));
+    Ok(match check_quorums(world, amendment, reports, commits) {
+        Err(_) if has_waited.get() => check_quorums(world, amendment, &survey()?, commits),
+        verdict => verdict,
+    })
 }
 
 impl Progress {
@@ -287,6 +307,22 @@ mod tests {
         let second = fixture.replacement(ServerId(1), 51);
         assert!(allows(&fixture, &second, Some(EditionId(1))));
         assert!(!allows(&fixture, &second, Some(EditionId::FIRST)), "the last change is not over");
+    }
+
+    #[test]
+    fn servers_are_asked_again_if_their_group_began_to_vote_while_we_waited() {
+        use Standing::{Rejoining, Voting};
+        let mut fixture = Fixture::grid(1, 1, 1);
+        let (amendment, world) = (fixture.replacement(ServerId(0), 50), &fixture.world);
+        let all = |standing| Vec::from_iter((0..4).map(|id| report(world, id, standing)));
+        let allows = |newest_block, later| {
+            let (first, survey) = (all(Rejoining), || Ok(all(later)));
+            let verdict = check_quorums_afresh(world, &amendment, &first, |_| newest_block, survey);
+            verdict.unwrap().is_ok()
+        };
+        assert!(allows(Some(EditionId::FIRST), Voting));
+        assert!(!allows(Some(EditionId::FIRST), Rejoining), "a block shows no history");
+        assert!(!allows(None, Voting), "a group that commits nothing is not waited for again");
     }
 
     #[test]

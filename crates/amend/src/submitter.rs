@@ -1,7 +1,6 @@
 //! Has the council enact a signed draft, step by step.
 
 use std::{
-    cell::Cell,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -15,7 +14,10 @@ use baton_protocol::{
 };
 use baton_setup::{Draft, WorldFolder};
 
-use crate::{Progress, Reports, check_addresses, progress::check_quorums};
+use crate::{
+    Progress, Reports, check_addresses,
+    progress::{check_quorums, check_quorums_afresh},
+};
 
 pub const REFUSED: &str = "the reconfiguration is refused";
 
@@ -176,16 +178,9 @@ impl Submitter<'_> {
             amendment
                 .check_signers(world, &step.seals.keys().copied().collect())
                 .context(REFUSED)?;
-            let has_waited = Cell::new(false);
-            let commits = |it| self.edition_of(it).inspect(|_| has_waited.set(true));
-            match check_quorums(world, amendment, &reports, commits) {
-                // The group began to vote while we waited, so what its servers said before is stale.
-                Err(_) if has_waited.get() => {
-                    check_quorums(world, amendment, &self.survey_for(step)?, commits)
-                }
-                verdict => verdict,
-            }
-            .context(REFUSED)?;
+            let commits = |it| self.edition_of(it);
+            check_quorums_afresh(world, amendment, &reports, commits, || self.survey_for(step))?
+                .context(REFUSED)?;
             check_addresses(world, step, &reports).context(REFUSED)?;
             let bill = self
                 .bill(&Draft { amendment: amendment.clone(), ..step.clone() })
