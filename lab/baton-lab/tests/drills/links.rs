@@ -22,10 +22,10 @@ fn remote_clients_are_a_hop_further_and_every_byte_is_accounted_for() {
     }
     let network = "[network]\nrtt_ms = 100\nclients_remote = true\nagency_mbit_s = 50\n";
     let report = Drill::new(network, &[]).pass(&[]);
-    let near = Drill::new(network, &["network.clients_remote=false"]).pass(&[]);
-    let [lag, lag_if_near] = [&report, &near].map(|it| it.figure("tick_lag_ms.p50"));
-    // The client's own hop is 50, and the servers' votes add the rest.
-    assert!(lag >= 65.0 && lag > lag_if_near, "precommits cross: {lag} against {lag_if_near}");
+    // A busy machine only adds to these. On a quiet one they are 85 and 275, or 35 and 175 if clients are near.
+    let [lag, command] = ["tick_lag_ms.p50", "command_ms.p50"].map(|it| report.figure(it));
+    assert!(lag >= 65.0, "the client's own hop is 50, and the votes add to it: {lag}");
+    assert!(command >= 225.0, "a command crosses that hop, and so does its answer: {command}");
     let parts = ["between_servers", "to_clients", "from_clients"]
         .map(|part| report.figure(&format!("cost.net.{part}")));
     assert!(parts.iter().all(|part| *part > 0.0), "{parts:?}");

@@ -61,6 +61,8 @@ mod tests {
         };
         let route = |(rtt_ms, loss)| Route { length: Length::new(rtt_ms, 0.0), loss };
         assert_eq!(routes(0, true)[1..], [(150.0, 0.5), (30.0, 0.5), (30.0, 0.0)].map(route));
+        assert_eq!(routes(0, false)[2..], [(0.0, 0.5), (0.0, 0.0)].map(route));
+        assert_eq!(routes(3, true)[0], route((30.0, 0.0)));
         assert_eq!(routes(1, true)[2..], [(150.0, 0.75), (150.0, 0.5)].map(route));
         assert_eq!(routes(3, false)[..3], [(0.0, 0.0), (150.0, 0.5), (30.0, 0.5)].map(route));
     }
