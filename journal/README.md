@@ -12,6 +12,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [keys](keys.md): a key's home binds it to one id, and a census proves an entity gone.
 - [visits](visits.md): a client with keys goes round a large world, and reads each region only until it has answered.
 - [bridges](bridges.md): SUMO, DIS and TAK keep no state, and share one mark against echoes.
+- [closed-roads](closed-roads.md): SUMO closes the ways into a road, parks those with no detour, and logs each closure for a restart.
 - [tak-order](tak-order.md): which of two TAK events is the newer, when clocks and links may be slow.
 - [tak-memory](tak-memory.md): the TAK bridge keeps a file, takes markers in the order of arrival, and tags what it cannot vouch for.
 - [ambiguous-cells](ambiguous-cells.md): one rule for durations in workbooks, and numbers as names, missing tags, joined and compressed files.

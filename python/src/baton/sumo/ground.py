@@ -24,8 +24,10 @@ class Ground:
         """From the network's metres to the world's."""
         if not self._is_on_earth:
             return np.asarray(places - self._scenario.corners[0] + MARGIN_M)
-        degrees = _wrapped(self._scenario.lon_lat(places) - self._origin)
-        return np.asarray(degrees * self._metres_per_degree)
+        return self.metres_of_degrees(self._scenario.lon_lat(places))
+
+    def metres_of_degrees(self, degrees: Points) -> Points:
+        return np.asarray(_wrapped(degrees - self._origin) * self._metres_per_degree)
 
     def holds(self, metres: Points) -> list[bool]:
         rounded = metres.round(3)

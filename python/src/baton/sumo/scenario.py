@@ -1,4 +1,4 @@
-"""A SUMO scenario, played in this process. Only this module needs libsumo."""
+"""A SUMO scenario, played in this process. Other modules take libsumo from here."""
 
 import gzip
 import sys
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 # It may print advice as it loads, and a shell reads what `--extent` prints.
 with redirect_stdout(sys.stderr):
-    import libsumo
+    import libsumo as libsumo
 
 Points = NDArray[np.float64]
 """A row of two numbers for each point."""
@@ -25,6 +25,8 @@ PEDESTRIAN = "pedestrian"
 WAITING_FOR_A_RIDE = 7
 FLOWS = {"flow", "personFlow", "containerFlow"}
 SAVE_GENERATORS = "--save-state.rng"
+# Or SUMO would end when a vehicle sets off on a route that has since been closed.
+OUTLAST_CLOSURES = "--ignore-route-errors"
 GZIP_MAGIC = b"\x1f\x8b"
 
 
@@ -53,8 +55,9 @@ class Scenario:
     def __init__(self, config: Path, options: Sequence[str]) -> None:
         self._config = config
         self._classes: dict[str, str] = {}
-        if not any(it.startswith(SAVE_GENERATORS) for it in options):
-            options = [*options, SAVE_GENERATORS]
+        for needed in (SAVE_GENERATORS, OUTLAST_CLOSURES):
+            if not any(it.startswith(needed) for it in options):
+                options = [*options, needed]
         with self._plainly():
             libsumo.start(["sumo", "--configuration-file", str(config), *options])
         self.step_s: float = libsumo.simulation.getDeltaT()
