@@ -140,7 +140,7 @@ Format 10's manual did allow the double count: "An entity that is crossing may c
 It also promised that regions "in a pause are played on to its tick". That is a download of the whole world, and the aim for a large world's density is 1 MB/s.
 So that promise no longer holds for a grid of whole squares over 250,000 entities, in a world of over 64 regions, whose caller allows counts of 20 s or more. Such a grid says its tick, and the map's legend says its age. Without `max_age_s` it holds as before.
 
-A block without ticks could certify the counts of a pause's own tick. That would restore the promise with no download, but a group would have to decide such a block in every pause. It was not built.
+The limit has since been [raised to 4 million](one-tick-densities.md#the-pause), and every grid has one tick. A block without ticks could certify the counts of a pause's own tick. That would restore the promise with no download, but a group would have to decide such a block in every pause. It was not built.
 
 ### At 4,096 regions
 

@@ -139,17 +139,18 @@ def test_density_is_counted_from_checkpoints_and_mirrors_only_what_is_viewed(mak
         return None if grid["loading"] else grid
 
     grid = eventually(density, "every region to be counted")
-    for source in grid["regions"]:
-        entities = gateway.json(f"/v1/snapshot?tick={source['tick']}")["entities"]
-        owned = sum(it["region"] == source["region"] for it in entities)
-        # A checkpoint also has those that a neighbour has accepted, until the verdict comes.
-        crossed = sum(it["region"] != source["region"] and it["hops"] > 0 for it in entities)
-        assert not source["live"] and owned <= grid["counts"][source["region"]] <= owned + crossed
-    assert sum(grid["counts"]) > 900
+    (tick,) = {source["tick"] for source in grid["regions"]}
+    entities = gateway.json(f"/v1/snapshot?tick={tick}")["entities"]
+    assert grid["counts"] == [sum(it["region"] == n for it in entities) for n in range(4)]
+    assert sum(grid["counts"]) == 1000
+    assert not any(source["live"] for source in grid["regions"])
 
     def live_regions():
         view(gateway, "bbox_m=0,0,10,10")
-        return [source["region"] for source in density()["regions"] if source["live"]]
+        assert not any(source["live"] for source in gateway.json("/v1/density")["regions"])
+        return [
+            it["region"] for it in gateway.json("/v1/density?region=0")["regions"] if it["live"]
+        ]
 
     assert eventually(live_regions, "a mirror") == [0]
     with gateway.open("/metrics") as metrics:

@@ -82,7 +82,7 @@ def test_a_density_from_certified_counts_has_no_live_region_beside_them(make_wor
     assert not any(it["live"] for it in grid["regions"])
 
 
-def test_a_populous_density_keeps_its_certified_counts_in_a_pause(make_world):
+def test_a_populous_density_is_played_on_to_a_pause(make_world):
     world = make_world("--grid", "9x9", "--population", 260_000)
     gateway = world.gateway()
     eventually(lambda: gateway.json("/v1/time")["tick_due"] > 6, "a tick after the first count")
@@ -98,5 +98,7 @@ def test_a_populous_density_keeps_its_certified_counts_in_a_pause(make_world):
 
     eventually(has_stopped, "the pause")
     paused = gateway.json("/v1/time")["tick_due"]
-    eventually(lambda: whole("") == (paused, 260_000), "the counts of the pause's tick")
-    assert whole("&max_age_s=60") == (paused - (paused - 1) % 400, 260_000)
+    for query in ("&max_age_s=60", ""):
+        eventually(
+            lambda it=query: whole(it) == (paused, 260_000), "the counts of the pause's tick"
+        )

@@ -1,12 +1,16 @@
-# G1854. A density of a running world can mix ticks
+# G1854. A density of a running world could mix ticks
 
-**State:** open
+**State:** fixed
 
 **Found by.** A reading of [the density's sources](../less-than-a-region.md#the-density-in-a-pause). Format 10 had it too.
 
-**How it shows.** Each region's count is right for the tick that the answer gives beside it. But one who has crossed between two regions of different ticks counts twice, or not at all.
-That is so for a grid by `columns` and `rows` or with fine cells, which downloads checkpoints, and for a caller without `max_age_s`, who gets the mirror's regions beside older ones.
+**How it showed.** Each region's count was right for the tick that the answer gave beside it. But one who had crossed between two regions of different ticks counted twice, or not at all.
+That was so for any grid that downloaded checkpoints, for the mirror's regions beside older ones, for a region that was behind, and for a replay of over 16 regions.
 
-**Cause.** Regions take their checkpoints at different ticks, and the mirror's regions are promised to be live.
+**Cause.** Regions take their checkpoints at different ticks, and the mirror's regions were always shown live.
 
-**What would fix it.** Playing every region on to one tick, which reads about half of its events. Grids of certified squares with `max_age_s=60` are of one tick, and so is any grid in a pause. No test shows the fault.
+**Fix.** A grid is made from a `Headcount`, which has [one tick](../one-tick-densities.md). Regions that lack it are `loading`.
+
+**Cost.** A region that is downloaded is also played on, by half a minute on average. One that has halted drops out of the grid after about a minute.
+
+**Tests.** `tests/test_density.py`, whose four cases failed before, and `a_grid_has_the_newest_tick_that_lacks_the_fewest_regions_and_is_young_enough`.

@@ -23,7 +23,6 @@ open at format 10.
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
-- [G1854](G1854-a-running-density-mixes-ticks.md): A density of a running world can mix ticks
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
@@ -504,6 +503,7 @@ open at format 10.
 - [G1851](G1851-a-paused-density-counted-crossers-twice.md): A density in a pause counted some entities twice
 - [G1852](G1852-a-large-map-downloaded-its-world.md): The map of a large world downloaded every entity
 - [G1853](G1853-a-density-moved-entities-over-a-line.md): A density counted an entity in the next cell
+- [G1854](G1854-a-running-density-mixes-ticks.md): A density of a running world could mix ticks
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks

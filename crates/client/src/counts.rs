@@ -4,13 +4,36 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::Verdicts;
+use crate::{Frozen, Mirror, Verdicts};
 
 /// Some regions' certified counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RegionCounts(pub BTreeMap<RegionId, Arc<SquareCounts>>);
 
 impl RegionCounts {
+    /// What a region would certify, for a reader who has all of its entities.
+    pub fn count(world: &World, mirror: &Mirror, verdicts: &Verdicts) -> SquareCounts {
+        let layout = Squares::of(mirror.reckoning().bounds);
+        let mut squares = vec![KindCounts::default(); layout.count()];
+        for entity in mirror.entities().chain(mirror.set_aside()) {
+            squares[usize::from(layout.at(mirror.position(entity)))][entity.kind as usize] += 1;
+        }
+        let release = |it: &&Frozen| OpenRelease {
+            square: layout.at(mirror.frozen_position(it)),
+            kind: it.entity.kind,
+            riders: it.riders.len() as u16,
+        };
+        let borders = world.neighbours(mirror.region()).iter().map(|neighbour| {
+            let mut open = Vec::from_iter(mirror.frozen().filter(|it| it.to == *neighbour));
+            open.sort_unstable_by_key(|it| it.number);
+            // With none open, the number of those that are settled is neither known nor needed.
+            let settled = open.first().map_or(0, |it| it.number);
+            let (judged, refused) = verdicts.on(*neighbour);
+            BorderCounts { settled, open: open.iter().map(release).collect(), judged, refused }
+        });
+        SquareCounts { tick: mirror.tick(), squares, borders: borders.collect() }
+    }
+
     /// How many the region owns in each of its [`Squares`], and at which tick. That is exact if its neighbours'
     /// counts are of the same tick.
     pub fn owned_by(&self, world: &World, region: RegionId) -> Option<(Tick, Vec<KindCounts>)> {

@@ -71,6 +71,12 @@ impl Verdicts {
         }
     }
 
+    /// How many of the source's releases have been judged, and the numbers of the last that were refused.
+    pub(crate) fn on(&self, source: RegionId) -> (u64, Vec<u64>) {
+        let Border { judged, refused } = self.borders.get(&source).cloned().unwrap_or_default();
+        (judged, refused.iter().copied().collect())
+    }
+
     pub fn has_judged(&self, source: RegionId, number: u64) -> bool {
         self.borders.get(&source).is_some_and(|border| number < border.judged)
     }

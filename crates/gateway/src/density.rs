@@ -1,24 +1,31 @@
 //! How many entities are where, over an area too large to show them one by one.
 //!
-//! A grid is made from each region's [`Count`], which all readers share. A running world's come from its
+//! A grid is made from a [`Headcount`], which is of one tick. A running world's comes from the mirror or its
 //! [`Census`], and a recording's from a survey. A wide grid needs only the squares that are [`Certified`].
 
 mod census;
 mod certified;
 mod count;
+mod headcount;
+mod playing;
+mod round;
 mod squares;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::*;
 use baton_setup::{Projection, metres};
 pub use census::Census;
 pub use certified::{Certified, Owned};
 pub use count::Count;
+pub use headcount::Headcount;
 use serde::Serialize;
 pub use squares::OwnedSquares;
 
 use crate::filter::Filter;
+
+/// For the sake of a region that is behind, a grid may be this old.
+pub const AGE_MAX: Duration = Duration::from_secs(60);
 
 /// A region that is lacking is being counted.
 pub type Counts = BTreeMap<RegionId, Arc<Count>>;
@@ -91,6 +98,18 @@ struct Source {
 
 impl Density {
     /// Of the filter's regions and kinds.
+    pub fn of(world: &World, filter: &Filter, grid: Grid, headcount: Headcount) -> Self {
+        let Headcount { tick, is_live, picture, mut counts, squares } = headcount;
+        counts.extend(picture.iter().flat_map(|it| Count::of_each(it, &Filter::all(world))));
+        let mut density = Self::new(world, filter, grid, &counts);
+        for source in &mut density.regions {
+            source.live =
+                is_live && picture.as_ref().is_some_and(|it| it.is_current(source.region));
+        }
+        density.filled(filter.kinds, grid, (tick, &squares))
+    }
+
+    /// The counts must all be of one tick.
     pub fn new(world: &World, filter: &Filter, grid: Grid, all: &Counts) -> Self {
         let Grid { area: Rect { min, max }, columns, rows } = grid;
         let [[west, south], [east, north]] =
@@ -112,14 +131,14 @@ impl Density {
             };
             count.visit(side, |kind, point, entities| add(kind, point, entities as i32));
             count.taken(region, all).for_each(|(kind, point)| add(kind, point, -1));
-            regions.push(Source { region, tick: count.tick, live: count.is_current });
+            regions.push(Source { region, tick: count.tick, live: false });
         }
         let (bbox_m, bbox) = ([min.x, min.y, max.x, max.y].map(metres), [west, south, east, north]);
         Self { bbox_m, bbox, columns, rows, counts, fire, regions, loading }
     }
 
     /// Adds the squares of the regions that had no count. The grid must be [made of them](Grid::is_made_of_squares).
-    pub fn filled(mut self, kinds: Kinds, grid: Grid, all: &Owned) -> Self {
+    pub fn filled(mut self, kinds: Kinds, grid: Grid, (tick, all): (Tick, &Owned)) -> Self {
         let Some(side) = grid.square_side() else { return self };
         let Self { counts, fire, regions, loading, .. } = &mut self;
         for region in loading.extract_if(.., |region| all.contains_key(region)) {
@@ -131,7 +150,7 @@ impl Density {
                     *count = count.saturating_add(by_kind[kind as usize]);
                 }
             }
-            regions.push(Source { region, tick: all[&region].tick, live: false });
+            regions.push(Source { region, tick, live: false });
         }
         regions.sort_unstable_by_key(|source| source.region);
         self

@@ -3,15 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_client::{Alarms, Client};
-use baton_protocol::{Phase, RegionId};
+use baton_protocol::{Phase, RegionId, Tick};
 
 use crate::{
     Gateway, api,
-    density::{Census, Certified, Counts, Grid, Owned},
+    density::{AGE_MAX, Census, Certified, Counts, Grid, Headcount},
     error::Result,
     filter::Filter,
     frames::Frames,
-    mirror::Picture,
     status::{Survey, Surveyor},
     watch::Timekeeper,
     world_clock::WorldClock,
@@ -42,68 +41,83 @@ impl Live {
         tokio::spawn(self.clone().watch_for_stalls());
     }
 
-    /// What a grid over the filter's regions is made from.
-    pub async fn count(
+    /// What a grid over the filter's regions is made from. A caller with no `age_max` gets the present, if the mirror
+    /// has all of them.
+    pub async fn headcount(
         &self,
         gateway: &Arc<Gateway>,
         (filter, grid): (&Filter, Grid),
         age_max: Option<Duration>,
-    ) -> ((Counts, Option<Picture>), Arc<Owned>) {
+    ) -> Headcount {
+        let regions = &filter.regions;
+        if age_max.is_some() {
+            let shared = self.shared(gateway, (regions, grid), age_max).await;
+            if shared.lacks(regions) == 0 && shared.tick() >= self.oldest(age_max) {
+                return shared;
+            }
+            let mirrored = self.mirrored(gateway, filter, false).await;
+            return Headcount::best([shared].into_iter().chain(mirrored), regions);
+        }
+        match self.mirrored(gateway, filter, true).await {
+            Some(mirrored) if mirrored.lacks(regions) == 0 => mirrored,
+            mirrored => {
+                let shared = self.shared(gateway, (regions, grid), None).await;
+                Headcount::best(mirrored.into_iter().chain([shared]), regions)
+            }
+        }
+    }
+
+    fn oldest(&self, age_max: Option<Duration>) -> Tick {
+        let age_s = age_max.unwrap_or(AGE_MAX).as_secs() as u32;
+        self.client.time().tick.minus(age_s * self.client.world().tick_hz())
+    }
+
+    /// If the mirror follows all of the filter's regions: now, or else at the newest tick that all have reached.
+    async fn mirrored(
+        &self,
+        gateway: &Gateway,
+        filter: &Filter,
+        is_live: bool,
+    ) -> Option<Headcount> {
+        let followed = gateway.mirror.followed().into_iter().filter(|it| filter.reads(it.region()));
+        if followed.count() < filter.regions.len() {
+            return None;
+        }
+        let now = gateway.as_it_stands(filter, &self.client.beat()).await;
+        let earlier = Headcount::of_picture(now.moved_back(), Counts::new(), false);
+        let now = Headcount::of_picture(now, Counts::new(), is_live);
+        Some(Headcount::best([now, earlier], &filter.regions))
+    }
+
+    /// From the counts that all callers share.
+    async fn shared(
+        &self,
+        gateway: &Arc<Gateway>,
+        (regions, grid): (&[RegionId], Grid),
+        age_max: Option<Duration>,
+    ) -> Headcount {
         let (client, world) = (&self.client, gateway.world());
-        let by_entities = self.count_entities(gateway, filter, age_max);
-        if !Certified::suits(world, &filter.regions, grid) {
-            return (by_entities.await, Arc::default());
+        let by_entities = self.census.headcount(gateway, regions);
+        if !Certified::suits(world, regions, grid) {
+            return by_entities.await;
         }
         let may_be_old = age_max >= Some(Certified::age_max(world));
         let time = match client.time() {
             time if may_be_old && time.is_confirmed() && time.phase.is_running() => time,
             time => client.confirm_time(&[], gateway.timeout).await.unwrap_or(time),
         };
-        let age_ticks = age_max.map_or(0, |age| age.as_secs() as u32 * world.tick_hz());
-        let squares = self.certified.last_by(client, [time.tick.minus(age_ticks), time.tick]).await;
-        let Some(squares) = squares.filter(|it| it.serves(&filter.regions)) else {
-            return (by_entities.await, Arc::default());
+        let unawaited = if age_max.is_some() { self.oldest(age_max) } else { time.tick };
+        let reading = self.certified.last_by(client, [unawaited, time.tick]).await;
+        let Some(reading) = reading.filter(|it| it.serves(regions)) else {
+            return by_entities.await;
         };
-        let tick_of = |region: &RegionId| squares.owned.get(region).map(|it| it.tick);
-        let is_played_on = matches!(time.phase, Phase::Paused { .. })
-            && !(may_be_old && squares.are_populous(&filter.regions));
-        // The squares are shown until the regions have been played on to the pause.
-        if is_played_on && squares.tick < time.tick {
-            let (counts, picture) = by_entities.await;
-            let is_played = |region: &RegionId| {
-                let view = picture.as_ref().and_then(|it| it.view(*region)).map(|it| it.tick());
-                view.or(counts.get(region).map(|it| it.tick)) >= Some(time.tick)
-            };
-            if filter.regions.iter().all(|it| is_played(it) || tick_of(it) != Some(squares.tick)) {
-                return ((counts, picture), squares.owned);
-            }
+        let squares = reading.headcount(regions, self.oldest(age_max));
+        let is_paused = matches!(time.phase, Phase::Paused { .. });
+        if is_paused && reading.tick < time.tick && !(may_be_old && reading.is_vast(world)) {
+            // The squares are shown until the regions have been played on to the pause.
+            return Headcount::best([squares, by_entities.await], regions);
         }
-        // Whoever has crossed between the mirror's regions and older squares counts twice, or not at all. So those
-        // are shown only to a caller who needs them.
-        let picture = match may_be_old {
-            true => None,
-            false => Some(gateway.as_it_stands(filter, &client.beat()).await),
-        };
-        // A region that has yet to answer is not worth a download.
-        let has_none = |it: &RegionId| (squares.is_final || is_played_on) && tick_of(it).is_none();
-        let others = self.census.want(client, filter.regions.iter().copied().filter(has_none));
-        ((others, picture), squares.owned)
-    }
-
-    /// With no `age_max`, it gives a picture of the mirror's regions, and counts only the others.
-    async fn count_entities(
-        &self,
-        gateway: &Arc<Gateway>,
-        filter: &Filter,
-        age_max: Option<Duration>,
-    ) -> (Counts, Option<Picture>) {
-        let client = &self.client;
-        if let Some(age_max) = age_max {
-            return (self.census.counts((gateway, client), &filter.regions, age_max).await, None);
-        }
-        let picture = gateway.as_it_stands(filter, &client.beat()).await;
-        let others = filter.regions.iter().copied().filter(|it| picture.view(*it).is_none());
-        (self.census.want(client, others), Some(picture))
+        squares
     }
 
     pub async fn status(&self) -> Result<Arc<api::Status>> {

@@ -39,9 +39,10 @@ pub use index::Row;
 pub use listing::Listing;
 pub use pages::Change;
 pub use picture::Picture;
+pub use reading::Reading;
 pub use retention::Retention;
 pub use sheet::Ledger;
-pub use source::{Blocks, CHECKPOINT_TIME, Source};
+pub use source::{Blocks, Source};
 pub use thinning::Thinning;
 use tokio::{
     runtime::Handle,
@@ -125,8 +126,8 @@ impl Mirror {
         self.headroom.starved()
     }
 
-    pub fn source(&self) -> &dyn Source {
-        &*self.source
+    pub fn source(&self) -> &Arc<dyn Source> {
+        &self.source
     }
 
     pub fn world(&self) -> &Arc<World> {

@@ -25,8 +25,6 @@ const _: () = assert!(Kind::ALL.len() <= 1 << (Dot::BITS - 2 * PLACE_BITS));
 
 pub struct Count {
     pub tick: Tick,
-    /// It was made for this reader from the mirror, which was not behind.
-    pub is_current: bool,
     pub live: usize,
     pub closed: Kinds,
     bounds: Rect,
@@ -61,7 +59,7 @@ impl Count {
         let dots = here.chain(released.iter().map(|(.., dot)| *dot)).collect();
         let (verdicts, sums) = (verdicts.clone(), Default::default());
         let (tick, live, closed) = (mirror.tick(), mirror.entities().len(), mirror.closed());
-        Self { tick, is_current: false, live, closed, bounds, dots, released, verdicts, sums }
+        Self { tick, live, closed, bounds, dots, released, verdicts, sums }
     }
 
     /// For each region that the picture has, the entities that it owns. The filter must pass them all.
@@ -71,8 +69,7 @@ impl Count {
                 (view.region(), view.reckoning().bounds, view.population());
             let mut dots = Vec::with_capacity(live + live / 64);
             picture.visit_owned(region, everything, |it, at| dots.push(dot(bounds, it.kind, at)));
-            let (tick, closed, is_current) =
-                (view.tick(), view.closed(), picture.is_current(region));
+            let (tick, closed) = (view.tick(), view.closed());
             let mut crossing = picture.crossing(view, everything);
             crossing.retain(|it| everything.passes(&it.seen));
             let released =
@@ -80,8 +77,7 @@ impl Count {
                     (it.to, it.number, dot(bounds, it.seen.entity.kind, it.seen.position))
                 }));
             let (verdicts, sums) = (view.verdicts().clone(), Default::default());
-            let count =
-                Self { tick, is_current, live, closed, bounds, dots, released, verdicts, sums };
+            let count = Self { tick, live, closed, bounds, dots, released, verdicts, sums };
             (region, count.into())
         });
         counts.collect()
@@ -96,12 +92,10 @@ impl Count {
         }
     }
 
-    /// H6: those that it visits although another of these counts has accepted them. A destination forgets the refusals
-    /// that its source has heard of, so a later count cannot say.
+    /// H6: those that it visits although another of these counts, which are of its tick, has accepted them.
     pub fn taken(&self, region: RegionId, all: &Counts) -> impl Iterator<Item = (Kind, Point)> {
         let taken = self.released.iter().filter(move |(to, number, _)| {
-            let there = all.get(to).filter(|it| it.tick <= self.tick);
-            there.is_some_and(|it| it.verdicts.has_accepted(region, *number))
+            all.get(to).is_some_and(|it| it.verdicts.has_accepted(region, *number))
         });
         taken.map(|(.., dot)| place_of(*dot))
     }

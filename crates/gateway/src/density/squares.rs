@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::OnceLock};
 
-use baton_protocol::{KindCounts, Point, Rect, Squares, Tick};
+use baton_protocol::{KindCounts, Point, Rect, Squares};
 
 /// Sums are kept for cells of one square across, of two, of four and so on. The last have the whole region.
 const LEVELS: usize = 6;
@@ -11,7 +11,6 @@ const LEVELS: usize = 6;
 type Sum = (Point, KindCounts);
 
 pub struct OwnedSquares {
-    pub tick: Tick,
     pub entities: u64,
     layout: Squares,
     squares: Vec<KindCounts>,
@@ -19,9 +18,9 @@ pub struct OwnedSquares {
 }
 
 impl OwnedSquares {
-    pub fn new(bounds: Rect, (tick, squares): (Tick, Vec<KindCounts>)) -> Self {
+    pub fn new(bounds: Rect, squares: Vec<KindCounts>) -> Self {
         let entities = squares.as_flattened().iter().map(|count| u64::from(*count)).sum();
-        Self { tick, entities, layout: Squares::of(bounds), squares, sums: Default::default() }
+        Self { entities, layout: Squares::of(bounds), squares, sums: Default::default() }
     }
 
     /// For cells whose side is this multiple of a square's. Each sum lies in one of them.

@@ -21,7 +21,7 @@ use crate::{
         self,
         columns::{column, single},
     },
-    density::{Count, Density, Grid},
+    density::{Density, Grid},
     error::{Error, Result},
     filter::Filter,
     frames::{FRAME, VIEW_PATIENCE},
@@ -282,20 +282,15 @@ pub async fn density(
     let vantage = gateway.vantage(at, None)?;
     let age_max = params.count("max_age_s", AGE_S_MAX)?.map(|it| Duration::from_secs(it.into()));
     params.finish()?;
-    let ((mut counts, picture), squares) = match &gateway.origin {
-        Origin::Live(live) => live.count(&gateway, (&filter, grid), age_max).await,
+    let headcount = match &gateway.origin {
+        Origin::Live(live) => live.headcount(&gateway, (&filter, grid), age_max).await,
         Origin::Replay(replay) => {
             let wanted = (&filter.regions[..], vantage.time().tick);
-            let survey = replay.survey(&gateway.mirror, wanted, gateway.timeout).await?;
-            ((survey.counts, Some(survey.picture)), Default::default())
+            replay.headcount(&gateway.mirror, wanted, gateway.timeout).await?
         }
     };
     let world = gateway.world().clone();
-    let work = move || {
-        counts.extend(picture.iter().flat_map(|it| Count::of_each(it, &Filter::all(&world))));
-        let density = Density::new(&world, &filter, grid, &counts);
-        to_json(&density.filled(filter.kinds, grid, &squares)).into_bytes()
-    };
+    let work = move || to_json(&Density::of(&world, &filter, grid, headcount)).into_bytes();
     let turn = gateway.densities.take(1, gateway.timeout).await?;
     Ok(draw(turn, (JSON, Encoding::wanted(&headers)), work).await)
 }

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::source::{Blocks, Source};
 
-pub(super) struct Reading {
+pub struct Reading {
     source: Arc<dyn Source>,
     region: RegionId,
     next: Tick,

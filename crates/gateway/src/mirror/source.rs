@@ -13,7 +13,7 @@ use futures_util::{
 
 /// It is long because downloads take turns, and a whole world's may be asked for at once, on a slow
 /// link. A fetch that ends keeps nothing.
-pub const CHECKPOINT_TIME: Duration = Duration::from_secs(3_600);
+const CHECKPOINT_TIME: Duration = Duration::from_secs(3_600);
 
 pub type Blocks = BoxStream<'static, Result<Arc<VerifiedBlock>, Error>>;
 

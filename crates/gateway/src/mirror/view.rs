@@ -57,7 +57,11 @@ impl View {
 
     /// Its sheet at a tick that is no earlier, or at its newest.
     pub(super) fn moved_on(&self, tick: Tick) -> Self {
-        Self::new(self.sheet.clone(), tick).expect("we hold an earlier page")
+        self.at(tick).expect("we hold an earlier page")
+    }
+
+    pub(super) fn at(&self, tick: Tick) -> Option<Self> {
+        Self::new(self.sheet.clone(), tick)
     }
 
     /// Whether it can tell the changes since that tick.

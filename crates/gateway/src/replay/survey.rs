@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    future::ready,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -23,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Replay, source::unreadable};
 use crate::{
     api::{self, Health},
-    density::Count,
+    density::{Count, Headcount},
     error::Result,
     mirror::{Ledger, Mirror, Picture, Source},
     work::{blocking, heavy},
@@ -110,6 +111,36 @@ impl Replay {
             return Ok(Survey { picture, counts: BTreeMap::new() });
         }
         Ok(rough)
+    }
+
+    /// What a grid is made from. Until all its regions have been counted at the tick, it has one of the last two
+    /// multiples of the time between checkpoints, which a viewer who plays can keep up with.
+    pub(crate) async fn headcount(
+        self: &Arc<Self>,
+        mirror: &Mirror,
+        (regions, tick): (&[RegionId], Tick),
+        patience: Duration,
+    ) -> Result<Headcount> {
+        let Survey { picture, counts } = self.survey(mirror, (regions, tick), patience).await?;
+        let mut best = Headcount::of_picture(picture, counts, true);
+        let recorded = self.recorded(regions, tick)?;
+        let period = self.world().limits().checkpoint_ticks;
+        let last = tick.minus(tick.0 % period);
+        for at in [last, last.minus(period)].map(|it| it.max(self.ticks.start)) {
+            if best.lacks(&recorded) > 0 {
+                best = Headcount::best([best, self.all_at(&recorded, at).await], &recorded);
+            }
+        }
+        Ok(best)
+    }
+
+    /// Those of the regions that have the tick, and can be counted in time.
+    async fn all_at(self: &Arc<Self>, regions: &[RegionId], at: Tick) -> Headcount {
+        let recorded = regions.iter().filter(|it| self.archive.run(**it, at).is_some());
+        let counting = recorded.map(|it| self.counting(*it, at).map(|count| (*it, count)));
+        let counted = FuturesUnordered::from_iter(counting).take_until(sleep(COUNT_TIME));
+        let counts = counted.filter_map(|(region, count)| ready(count.ok().map(|it| (region, it))));
+        Headcount::of_counts(at, counts.collect().await)
     }
 
     async fn counts(

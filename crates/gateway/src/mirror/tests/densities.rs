@@ -1,5 +1,7 @@
 //! The density of a world in which many are crossing at any tick.
 
+use baton_client::RegionCounts;
+
 use super::*;
 use crate::{
     density::{Count, Density, Grid, OwnedSquares},
@@ -78,6 +80,24 @@ fn regions_that_are_counted_apart_at_one_tick_count_everyone_once() {
 }
 
 #[test]
+fn squares_that_a_reader_makes_for_regions_count_everyone_once() {
+    let history = play(&mut Dice::seed_from_u64(0));
+    let world = &history.fixture.world;
+    let mut ledgers =
+        Vec::from_iter(world.region_ids().map(|it| Ledger::new(world, history.genesis(it))));
+    for (at, tick) in (1..=TICKS).map(Tick).enumerate() {
+        let (mut counts, mut owned) = (RegionCounts::default(), [0; 4]);
+        for (region, it) in world.region_ids().zip(&mut ledgers) {
+            it.apply_until(&history.blocks[region.index()][at], tick).unwrap();
+            counts.0.insert(region, RegionCounts::count(world, &it.mirror, &it.verdicts).into());
+        }
+        history.owners[at + 1].values().for_each(|(region, _)| owned[region.index()] += 1);
+        let sum = |it| counts.owned_by(world, it).unwrap().1.as_flattened().iter().sum::<u32>();
+        assert_eq!(Vec::from_iter(world.region_ids().map(sum)), owned, "at tick {tick}");
+    }
+}
+
+#[test]
 fn squares_that_are_summed_once_have_what_each_entity_would_add() {
     let history =
         play_in(crowd_of(600, Quotas::LIFTED.motion_bytes_per_s), &mut Dice::seed_from_u64(0));
@@ -112,14 +132,15 @@ fn squares_are_summed_exactly_into_larger_ones_and_serve_no_other_cells() {
             let Rect { min, max } = layout.area(square);
             [((max.x - min.x) * (max.y - min.y) / 1_000_000) as u32, 0, 0, (square == 0).into()]
         };
-        let squares = (Tick(40), (0..layout.count()).map(count).collect());
+        let squares = (0..layout.count()).map(count).collect();
         (region, OwnedSquares::new(world.region(region).bounds, squares))
     });
     let owned = counted.collect();
     let cells = |grid: Grid, key: &str| -> Vec<u32> {
         assert!(grid.is_made_of_squares(&world, &filter.regions));
         let density = Density::new(&world, &filter, grid, &Default::default());
-        let density = serde_json::to_value(density.filled(filter.kinds, grid, &owned)).unwrap();
+        let density =
+            serde_json::to_value(density.filled(filter.kinds, grid, (Tick(40), &owned))).unwrap();
         assert_eq!(density["loading"], serde_json::json!([]));
         serde_json::from_value(density[key].clone()).unwrap()
     };
