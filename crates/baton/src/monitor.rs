@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::Result;
-use baton_console::CrowdBuffers;
+use baton_console::CrowdWatch;
 use baton_gateway::Detail;
 use baton_protocol::*;
 use baton_server::{Disk, Job, Machine, Node, ServerError};
@@ -64,9 +64,9 @@ impl Monitor {
     }
 
     pub fn watch(self, mut node: Node, endpoint: &mut Endpoint) -> impl Machine + use<> {
-        let (mut count, mut buffers) = (self.meters.for_crossings(), CrowdBuffers::default());
+        let (mut count, mut crowds) = (self.meters.for_crossings(), CrowdWatch::default());
         node.count_crossings_with(move |crossings| {
-            buffers.on_crossings(crossings.count);
+            crowds.on_crossings(crossings.count);
             count(crossings);
         });
         endpoint.count_bytes_with(self.meters.for_links(self.world.clone()));

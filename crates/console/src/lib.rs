@@ -2,6 +2,7 @@
 //! signals. `baton` and `baton-lab` both use it, so that they behave alike.
 
 mod allocator;
+mod crowd;
 mod logs;
 pub mod output;
 pub mod stop;
@@ -9,7 +10,7 @@ mod stream;
 
 use std::{fmt, io::Write, process::ExitCode};
 
-pub use allocator::CrowdBuffers;
+pub use crowd::CrowdWatch;
 pub use logs::Logs;
 use stream::Stream;
 pub use stream::never_wait_for_readers;
