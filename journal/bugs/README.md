@@ -589,6 +589,7 @@ open at format 10.
 - [L1940](L1940-a-crowd-of-clients-never-got-its-links.md): Many clients that dialled one server at once never got their links
 - [L1941](L1941-a-reader-stayed-with-a-replica-that-was-behind.md): A reader stayed with a replica that was far behind its group
 - [L1942](L1942-a-late-client-sent-lists-that-had-expired.md): A client that read five seconds late sent only lists that had expired
+- [L2060](L2060-a-late-judge-filled-its-memory.md): A late judge filled its memory, and one that lost a driver accused the servers
 - [M1](M1-resume-after-replacements.md): Once servers had been replaced, an interrupted world could never be resumed
 - [M2](M2-forged-snapshot.md): Retired keys and a liar forged a snapshot of the present
 - [M3](M3-closed-roster-reopened.md): A restart reopened a closed roster, and an entity was duplicated

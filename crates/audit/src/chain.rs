@@ -9,6 +9,7 @@ use baton_protocol::*;
 use crate::{
     Breach, Conviction,
     log::{Log, Site},
+    push_sparingly,
 };
 
 /// What is remembered of a block.
@@ -119,7 +120,7 @@ impl Chain {
             log.report(kind, site, message);
             self.broken = true;
         }
-        self.links.push_back(Link::signed(commit));
+        push_sparingly(&mut self.links, Link::signed(commit));
         !self.broken
     }
 

@@ -72,6 +72,14 @@ pub use span::{Span, Spans};
 pub use timeline::*;
 pub use vouched::{Unvouched, vouched_blocks};
 
+/// Doubling would leave nearly half unused, of thousands of ticks for each of thousands of regions.
+fn push_sparingly<T>(queue: &mut std::collections::VecDeque<T>, item: T) {
+    if queue.len() == queue.capacity() {
+        queue.reserve_exact(4 + queue.len() / 8);
+    }
+    queue.push_back(item);
+}
+
 fn each<T: Send>(items: &mut [T], parallel: bool, work: impl Fn(&mut T) + Send + Sync) {
     use rayon::prelude::*;
     if parallel {

@@ -10,6 +10,7 @@ use crate::{
     crossings::Crossings,
     digest::{Digest, Digests},
     log::{Log, Site},
+    push_sparingly,
     replay::{Replay, Summary},
 };
 
@@ -25,7 +26,7 @@ impl History {
     }
 
     pub fn push(&mut self, summary: Summary) {
-        self.summaries.push_back(summary);
+        push_sparingly(&mut self.summaries, summary);
     }
 
     pub fn at(&self, tick: Tick) -> Option<&Summary> {

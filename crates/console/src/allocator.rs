@@ -16,7 +16,7 @@ pub(crate) fn start() {
 }
 
 /// A server keeps its long buffers while a crowd crosses. They would otherwise be new pages in every tick.
-pub(crate) fn keep_long_buffers(are_kept: bool) {
+pub fn keep_long_buffers(are_kept: bool) {
     let long_kib = if are_kept { LONG_IN_A_CROWD_KIB } else { LONG_KIB };
     option_set(mi_option_arena_purge_immediate_size, long_kib.into());
 }

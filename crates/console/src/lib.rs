@@ -10,6 +10,7 @@ mod stream;
 
 use std::{fmt, io::Write, process::ExitCode};
 
+pub use allocator::keep_long_buffers;
 pub use crowd::CrowdWatch;
 pub use logs::Logs;
 use stream::Stream;

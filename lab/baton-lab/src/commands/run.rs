@@ -68,6 +68,10 @@ impl Run {
             Some(world) => self.script.read_for(world)?,
             None => self.script.read()?,
         };
+        if self.drivers.is_some() {
+            // A judge frees hundreds of them a second, only to need them again.
+            baton_console::keep_long_buffers(true);
+        }
         let servers = match self.machines.zip(self.start) {
             Some((machines, start)) => Servers::Elsewhere {
                 machines: Venue { machines, start }.read()?,

@@ -82,6 +82,9 @@ fn drivers_divide_the_load_and_one_judge_checks_all_of_it() {
     let reports = ["reports.offered", "report_ms.count", "reports.failed"];
     assert_eq!(reports.map(|it| report.figure(it)), [1_600.0, 1_600.0, 0.0]);
     assert_eq!(report.figure("tick_lag_ms.count"), 4.0 * 80.0);
+    let of_all = |key| (0..3).map(|n| report.figure(&format!("drivers.{n}.{key}.count"))).sum();
+    let counts: [f64; 3] = ["tick_lag_ms", "offer_lag_ms", "answer_lag_ms"].map(of_all);
+    assert_eq!(counts, [4.0 * 80.0, 400.0, report.figure("commands.acknowledged")]);
     assert!(drivers.iter_mut().all(|driver| driver.0.wait().unwrap().success()));
     assert!(!stranger.0.wait().unwrap().success());
 }

@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use super::{
     ThreadContext,
     dealer::Hand,
+    delays::Delays,
     station::{GLANCE, Station},
 };
 use crate::{
@@ -39,6 +40,10 @@ pub struct Tally {
     waits: Vec<PackedRows<3>>,
     /// The agency of each command that got no answer, in the warm-up too.
     unanswered: Vec<AgencyId>,
+    /// From a command's due time until it was offered.
+    pub offer_lags: Delays,
+    /// From the due time of the tick that applied it until it was acknowledged.
+    pub answer_lags: Delays,
     /// What feeders have sent.
     pub reports: ReportCounts,
 }
@@ -48,7 +53,10 @@ impl Tally {
         Self { reports, ..Self::default() }
     }
 
-    pub(super) fn add(&mut self, Self { counts, waits, unanswered, reports }: Self) {
+    pub fn add(&mut self, other: Self) {
+        let Self { counts, waits, unanswered, offer_lags, answer_lags, reports } = other;
+        self.offer_lags.add(offer_lags);
+        self.answer_lags.add(answer_lags);
         self.counts += counts;
         self.waits.extend(waits);
         self.unanswered.extend(unanswered);
@@ -190,7 +198,10 @@ impl Commander<'_> {
             None => session.send(now, offer.agency, offer.order)?,
         };
         let due_us = self.context.stage().clock.unix_us(offer.at);
-        self.tally.counts.offered += u64::from(self.timed.holds(due_us));
+        if self.timed.holds(due_us) {
+            self.tally.counts.offered += 1;
+            self.tally.offer_lags.note(now.unix_us - due_us);
+        }
         self.context.record(Entry::Offered {
             id: issued.id,
             command: issued.command.clone(),
@@ -234,6 +245,8 @@ impl Commander<'_> {
             Ok(_) => {
                 self.tally.counts.acknowledged += 1;
                 self.tally.note_wait(id.agency, due_us, held_us);
+                let applied_us = self.context.stage().clock.schedule.due_us(tick);
+                self.tally.answer_lags.note(held_us - applied_us);
             }
             Err(_) => self.tally.counts.rejected += 1,
         }

@@ -43,7 +43,7 @@ impl Part {
 
     /// In order of their groups. Regions with the same group touch, and have the same signers, whose
     /// signatures are checked once. So a driver talks to few servers, and a server to few drivers.
-    fn regions(self, world: &World) -> Vec<RegionId> {
+    pub fn regions(self, world: &World) -> Vec<RegionId> {
         let mut regions: Vec<_> = world.region_ids().collect();
         regions.sort_by_key(|region| world.edition().group(*region));
         let edge = |number: usize| number * regions.len() / usize::from(self.count);

@@ -10,6 +10,7 @@ mod commander;
 mod context;
 mod cost;
 mod dealer;
+mod delays;
 mod driver;
 mod feeder;
 mod leader_tracker;
@@ -23,7 +24,6 @@ mod watcher;
 
 use std::{
     collections::BTreeMap,
-    net::{Shutdown, TcpStream},
     sync::{
         Arc, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -34,14 +34,15 @@ use std::{
 
 use anyhow::{Result, ensure};
 use baton_audit::{Entry, Findings, Recorder, WatcherId};
-use baton_protocol::{Checkpoint, decode};
+use baton_protocol::{Checkpoint, RegionId, decode};
 use bytes::Bytes;
 pub use commander::Tally;
-use context::{Closer, Shared, ThreadContext, join, spawn};
+use context::{Closer, Parcel, Shared, ThreadContext, join, spawn};
 pub use cost::ClientMeter;
 use driver::{Driver, Part};
 pub use leader_tracker::LeaderTracker;
 pub use remote::{Drivers, drive};
+use remote::{Line, Remote};
 use roll_call::Recoveries;
 
 use crate::{
@@ -62,9 +63,17 @@ pub struct Clients {
     sampler: JoinHandle<Result<()>>,
     amender: JoinHandle<Result<Vec<Amended>>>,
     driver: Driver,
-    /// To the drivers on other machines.
-    lines: Vec<TcpStream>,
+    remotes: Vec<Remote>,
     watchers: u32,
+}
+
+/// What one driver has done.
+#[derive(Default)]
+pub struct Driven {
+    pub regions: Vec<RegionId>,
+    pub tally: Tally,
+    /// The longest that anything of its own waited for the judge.
+    pub judge_behind_us: i64,
 }
 
 /// All that the clients learnt.
@@ -72,7 +81,8 @@ pub struct Harvest {
     pub ledger: Ledger,
     pub feeds: FeedLedger,
     pub findings: Findings,
-    pub commands: Tally,
+    /// In order of their parts.
+    pub drivers: Vec<Driven>,
     pub amendments: Vec<Amended>,
     /// By fault, when every seat voted again.
     pub whole_us: BTreeMap<usize, i64>,
@@ -88,7 +98,7 @@ impl Clients {
         stage: &Arc<Stage>,
         genesis: Vec<Bytes>,
         recorder: Option<Recorder>,
-        lines: Vec<TcpStream>,
+        lines: Vec<Line>,
     ) -> Result<Self> {
         let (context, to_check) = ThreadContext::open(stage);
         let closer = Closer(context.shared.clone());
@@ -106,11 +116,7 @@ impl Clients {
                 .readers
                 .push(context.spawn("ledger", |context| observer::keep_ledger(context, to_enter))?);
         }
-        for line in &lines {
-            let line = line.try_clone()?;
-            context.shared.busy_commanders.fetch_add(1, Relaxed);
-            driver.commanders.push(context.spawn("driver", |context| remote::hear(context, line))?);
-        }
+        let remotes = remote::hear_all(&context, lines)?;
         driver.readers.push(context.spawn("timekeeper", timekeeper::run)?);
         driver.readers.push(context.spawn("roll call", roll_call::run)?);
         let shared = context.shared.clone();
@@ -120,7 +126,7 @@ impl Clients {
             sampler: context.spawn("sampler", sampler::run)?,
             watchers: stage.scenario.watchers.map_or(0, |watchers| watchers.count),
             driver,
-            lines,
+            remotes,
             closer,
             context,
         })
@@ -147,7 +153,7 @@ impl Clients {
 
     /// Starts to time how long it is until every seat votes again.
     pub fn note_undoing(&self, episode: &Episode) {
-        let newest_ticks = self.ledger().newest_ticks();
+        let newest_ticks = self.context.shared.newest_ticks();
         self.context.shared.recoveries().await_after(episode.number, newest_ticks);
     }
 
@@ -157,7 +163,7 @@ impl Clients {
     }
 
     pub fn are_elsewhere(&self) -> bool {
-        !self.lines.is_empty()
+        !self.remotes.is_empty()
     }
 
     /// The scenario must have commands of its own, or there is no commander to send these.
@@ -179,17 +185,14 @@ impl Clients {
 
     /// Takes the last samples and stops every client. The servers are not needed after this.
     pub fn close(self) -> Closed {
-        let tick = self.ledger().common_tick();
-        let Self { context, closer, checker, sampler, amender, driver, lines, .. } = self;
+        let tick = self.context.shared.newest_ticks().into_iter().min().unwrap_or_default();
+        let Self { context, closer, checker, sampler, amender, driver, remotes, .. } = self;
         context.shared.finale.get_or_init(|| tick);
         let failure = join(sampler).err();
         drop(closer);
-        for line in lines {
-            // If it is broken already, its thread says so.
-            let _ = line.shutdown(Shutdown::Write);
-        }
+        remotes.iter().for_each(Remote::hang_up);
         let closed_us = baton_transport::now().unix_us;
-        Closed { shared: context.shared, checker, amender, driver, closed_us, failure }
+        Closed { shared: context.shared, checker, amender, driver, remotes, closed_us, failure }
     }
 }
 
@@ -208,6 +211,7 @@ pub struct Closed {
     checker: JoinHandle<Result<Findings>>,
     amender: JoinHandle<Result<Vec<Amended>>>,
     driver: Driver,
+    remotes: Vec<Remote>,
     closed_us: i64,
     /// Why the sampler gave up.
     failure: Option<anyhow::Error>,
@@ -215,12 +219,18 @@ pub struct Closed {
 
 impl Closed {
     pub fn harvest(self, stop: &AtomicBool) -> Result<Harvest> {
-        let Self { shared, checker, amender, driver, closed_us, failure } = self;
+        let Self { shared, checker, amender, driver, remotes, closed_us, failure } = self;
         while !checker.is_finished() {
             ensure!(!stop.load(Relaxed), "interrupted");
             thread::sleep(station::GLANCE);
         }
-        let (commands, mut failures) = driver.join();
+        let (tally, mut failures) = driver.join();
+        let regions = shared.stage.world.region_ids().collect();
+        let here = remotes.is_empty().then_some(Driven { regions, tally, judge_behind_us: 0 });
+        let elsewhere = remotes
+            .into_iter()
+            .map(|it| it.join().map_err(|failure| failures.push(failure)).unwrap_or_default());
+        let drivers = here.into_iter().chain(elsewhere).collect();
         failures.extend(failure);
         let amendments = join(amender).map_err(|it| failures.push(it)).unwrap_or_default();
         let blank = Ledger::new(shared.stage.world.clone());
@@ -233,7 +243,7 @@ impl Closed {
             amendments,
             whole_us,
             findings: join(checker)?,
-            commands,
+            drivers,
             closed_us,
             failures,
         })

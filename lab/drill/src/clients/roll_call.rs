@@ -12,8 +12,8 @@ use baton_client::{News, Report};
 use baton_protocol::{ReplicaStatus, ServerId, Tick};
 use baton_transport::now;
 
-use super::{ThreadContext, station::Station};
-use crate::measure::{HEALED_TICKS, Ledger};
+use super::{Shared, ThreadContext, station::Station};
+use crate::measure::HEALED_TICKS;
 
 const IDLE_GAP: Duration = Duration::from_millis(10);
 const CALL_GAP: Duration = Duration::from_millis(100);
@@ -57,7 +57,7 @@ pub(super) fn run(context: &ThreadContext) -> Result<()> {
             continue;
         };
         let mut call = |servers| {
-            let needed = ticks_needed(&shared.ledger(), undone_at);
+            let needed = ticks_needed(shared, undone_at);
             call_roll(context, &mut station, servers, &needed)
         };
         let were_some_absent = !absent.is_empty();
@@ -82,12 +82,12 @@ pub(super) fn run(context: &ThreadContext) -> Result<()> {
 
 /// By region, the tick that a replica has if it takes part: one that is level with its group, and
 /// was committed after the undoing, unless none has been due.
-fn ticks_needed(ledger: &Ledger, undone_at: &[Tick]) -> Vec<Tick> {
-    let due = ledger.schedule.tick_at(now().unix_us);
+fn ticks_needed(shared: &Shared, undone_at: &[Tick]) -> Vec<Tick> {
+    let due = shared.ledger().schedule.tick_at(now().unix_us);
     let needed = |(newest, then): (Tick, &Tick)| {
         Tick(newest.0.saturating_sub(HEALED_TICKS)).max(then.next().min(due))
     };
-    ledger.newest_ticks().into_iter().zip(undone_at).map(needed).collect()
+    shared.newest_ticks().into_iter().zip(undone_at).map(needed).collect()
 }
 
 /// Those of these servers that have a seat which does not vote.

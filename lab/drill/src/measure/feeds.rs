@@ -51,6 +51,12 @@ impl FeedLedger {
 
     pub fn enter(&mut self, region: RegionId, ticks: &[(Tick, Vec<Event>)], held_us: i64) {
         for (tick, events) in if self.sample_step > 0 { ticks } else { &[] } {
+            // No life is in the cache. In a loop of their own, many are fetched at once.
+            for event in events {
+                if let Event::Reported(it) = event {
+                    self.lives.get(&it.id).inspect(|life| life.reports.warm());
+                }
+            }
             events.iter().for_each(|event| self.note(region, *tick, event, held_us));
         }
     }

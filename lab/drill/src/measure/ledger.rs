@@ -216,11 +216,6 @@ impl Ledger {
         self.receipts(region).last().map_or(Tick(0), |receipt| receipt.last_tick)
     }
 
-    /// By region.
-    pub fn newest_ticks(&self) -> Vec<Tick> {
-        self.world.region_ids().map(|region| self.newest_tick(region)).collect()
-    }
-
     /// The newest tick that clients hold of every region.
     pub fn common_tick(&self) -> Tick {
         self.world.region_ids().map(|region| self.newest_tick(region)).min().unwrap_or_default()

@@ -161,7 +161,7 @@ impl Measure<'_> {
         waits_us.into_iter().map(Latency::from_iter).collect()
     }
 
-    fn tick_lag_ms(&self, due: Window, regions: impl Iterator<Item = RegionId>) -> Latency {
+    pub fn tick_lag_ms(&self, due: Window, regions: impl Iterator<Item = RegionId>) -> Latency {
         regions.flat_map(|region| self.tick_lags_us(due, region)).collect()
     }
 

@@ -32,6 +32,11 @@ impl<const N: usize> PackedRows<N> {
         self.last = row;
     }
 
+    /// Fetches the place of the next row into the cache.
+    pub fn warm(&self) {
+        self.bytes.last().inspect(|byte| baton_protocol::prefetch(*byte));
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = [i64; N]> {
         let (mut rest, mut row) = (self.bytes.as_slice(), [0_i64; N]);
         iter::from_fn(move || {

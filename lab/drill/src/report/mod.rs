@@ -36,6 +36,8 @@ pub struct Report {
     pub command_ms: Latency,
     #[serde(flatten)]
     pub feeds: FeedReport,
+    /// In order of their parts. A run with no `--drivers` has one.
+    pub drivers: Vec<DriverReport>,
     /// By agency: how often a region ended a tick with one of its budgets used up.
     pub throttled: std::collections::BTreeMap<baton_protocol::AgencyId, u64>,
     pub faults: Vec<FaultReport>,
@@ -90,6 +92,18 @@ pub struct FaultReport {
     pub heal_ms: Option<f64>,
     pub whole_ms: Option<f64>,
     pub worst_honest_server: ServerCost,
+}
+
+/// What one driver's own clients saw. Its observers and its commanders read the same ticks, so if only one kind is
+/// late, the servers are not.
+#[derive(Clone, Debug, Serialize)]
+pub struct DriverReport {
+    pub tick_lag_ms: Latency,
+    pub command_ms: Latency,
+    pub offer_lag_ms: Latency,
+    pub answer_lag_ms: Latency,
+    pub reports: ReportCounts,
+    pub judge_behind_s: f64,
 }
 
 /// One `[[amend]]`, until it is done, in the regions that it changes.

@@ -2,13 +2,14 @@
 
 use baton_audit::{Breach, CommandCounts, Findings, Violation};
 use baton_protocol::AgencyId;
+use rayon::prelude::*;
 
 use crate::{
     Stage,
-    clients::Harvest,
+    clients::{Driven, Harvest, Tally},
     faults::Episode,
     measure::Measure,
-    report::{Cost, FaultReport, LinksReport, Report, ServerCost},
+    report::{Cost, DriverReport, FaultReport, LinksReport, Report, ReportCounts, ServerCost},
     scenario::Harm,
 };
 
@@ -23,17 +24,15 @@ pub(super) fn report(
     mut problems: Vec<String>,
     inside: Option<(Vec<u64>, Vec<ServerCost>)>,
 ) -> Report {
-    let Harvest {
-        ledger,
-        feeds,
-        mut findings,
-        commands,
-        amendments,
-        whole_us,
-        closed_us,
-        failures,
-    } = harvest;
+    let Harvest { ledger, feeds, mut findings, drivers, amendments, whole_us, closed_us, failures } =
+        harvest;
     let measure = Measure { ledger: &ledger, closed_us };
+    let mut commands = Tally::default();
+    let drivers = Vec::from_iter(drivers.into_iter().map(|driven| {
+        let report = driver(stage, &measure, &driven);
+        commands.add(driven.tally);
+        report
+    }));
     let fault = |episode: &Episode| FaultReport {
         acts: inside.as_ref().map(|(acts, _)| acts[episode.number]),
         worst_honest_server: inside.as_ref().map(|(_, it)| it[episode.number]).unwrap_or_default(),
@@ -41,7 +40,17 @@ pub(super) fn report(
             .map(|at_us| (at_us - episode.window.end_us) as f64 / 1e3),
         ..measure.fault(episode, episodes)
     };
-    let faults: Vec<_> = episodes.iter().map(fault).collect();
+    // Each of these reads every crossing or every report, which takes minutes at full size.
+    let (timed, in_stampede) = (stage.timed(), |id| stage.census.in_stampede(id));
+    let ((flow, phases), (feeds, faults)) = rayon::join(
+        || rayon::join(|| measure.flow(timed, in_stampede), || measure.phases(timed, in_stampede)),
+        || {
+            rayon::join(
+                || feeds.report(stage, commands.reports, closed_us),
+                || episodes.par_iter().map(fault).collect::<Vec<_>>(),
+            )
+        },
+    );
     problems.extend(failures.iter().map(|failure| format!("{failure:#}")));
     for (episode, fault) in episodes.iter().zip(&faults) {
         if episode.fault.harm == Harm::Lie && fault.acts == Some(0) {
@@ -68,16 +77,17 @@ pub(super) fn report(
         regions: stage.world.regions().len(),
         servers: stage.world.first_edition().servers().len(),
         ticks_checked: findings.ticks_checked.into(),
-        flow: measure.flow(stage.timed(), |id| stage.census.in_stampede(id)),
+        flow,
         stampede_bystander_tick_lag_ms: measure.stampede_bystander_tick_lag_ms(stage),
-        phases: measure.phases(stage.timed(), |id| stage.census.in_stampede(id)),
+        phases,
         commands: CommandCounts {
             lost: findings.commands.sent.lost,
             unchecked: findings.commands.sent.unchecked,
             ..commands.counts(&ledger.sieges)
         },
         command_ms: commands.latency(&ledger.sieges, &ledger.schedule),
-        feeds: feeds.report(stage, commands.reports, closed_us),
+        feeds,
+        drivers,
         throttled: ledger.throttled.clone(),
         faults,
         amendments: amendments.iter().map(|amended| measure.amendment(amended)).collect(),
@@ -91,6 +101,21 @@ pub(super) fn report(
     };
     report.hold_against(&stage.scenario.expect);
     report
+}
+
+fn driver(stage: &Stage, measure: &Measure, driven: &Driven) -> DriverReport {
+    let (Driven { regions, tally, judge_behind_us }, ledger) = (driven, measure.ledger);
+    DriverReport {
+        tick_lag_ms: measure.tick_lag_ms(stage.timed(), regions.iter().copied()),
+        command_ms: tally.latency(&ledger.sieges, &ledger.schedule),
+        offer_lag_ms: tally.offer_lags.latency(),
+        answer_lag_ms: tally.answer_lags.latency(),
+        reports: ReportCounts {
+            per_s: tally.reports.applied as f64 / stage.scenario.duration_s,
+            ..tally.reports
+        },
+        judge_behind_s: *judge_behind_us as f64 / 1e6,
+    }
 }
 
 /// The audit cannot tell a guest's command that was applied twice from two commands with one id, so
