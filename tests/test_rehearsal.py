@@ -11,7 +11,7 @@ from conftest import ROOT
 
 sys.path.append(str(ROOT))
 
-from lab.rehearsal import clock, plan, results, sampler  # noqa: E402
+from lab.rehearsal import clock, drivers, plan, results, sampler  # noqa: E402
 
 FOLDER = ROOT / "lab" / "rehearsal"
 
@@ -31,10 +31,38 @@ def test_a_clock_is_compared_to_within_half_of_the_trip():
     assert abs(reading.behind_ms - 7_000) <= reading.trip_ms / 2 + 0.01
 
 
-def test_a_server_is_known_by_its_number_or_its_key():
-    assert sampler.name_of(["baton-lab", "drill-server", "d", "--server", "12"]) == "server 12"
-    assert sampler.name_of(["baton", "serve", "--key", "keys/a.server-007.key"]) == "server 7"
-    assert sampler.name_of(["/bin/baton", "record", "kept"]) == "record"
+@pytest.mark.parametrize(
+    ("command", "log", "name"),
+    [
+        ("baton-lab drill-server d --server 12", "d/logs/server-12.log", "server 12"),
+        ("baton serve --key keys/agency-3.server-7.key", "d/logs/server-87.log", "server 87"),
+        ("/bin/baton record kept", "program.log", "record"),
+    ],
+)
+def test_a_server_is_known_by_its_number_in_the_world(tmp_path, command, log, name):
+    (tmp_path / "cmdline").write_text(command.replace(" ", "\0"))
+    (tmp_path / "fd").mkdir()
+    (tmp_path / "fd" / "2").symlink_to(tmp_path / log)
+    assert sampler.name_of(tmp_path) == name
+
+
+@pytest.mark.parametrize(
+    ("ticks", "offers", "answers", "saturated", "blame"),
+    [
+        (90, 5, 90, None, ""),
+        (9_000, 5, 8_000, None, "servers or links"),
+        (9_000, 5, 90, None, "its observers"),
+        (90, 5, 9_000, None, "its commanders"),
+        (90, 9_000, 90, None, "its commanders"),
+        (9_000, 5, 8_000, "observer", "its observers"),
+        (90, 5, 90, "feeder", "its feeders"),
+    ],
+)
+def test_a_late_driver_is_told_from_late_servers(ticks, offers, answers, saturated, blame):
+    p99s = zip(drivers.LAGS, [ticks, offers + answers, offers, answers], strict=True)
+    report = {key: {"p99": it} for key, it in p99s}
+    awake = {kind: 1.0 if kind == saturated else 0.3 for kind in drivers.CLIENTS}
+    assert drivers.Driver(0, report, awake, 0).blame == blame
 
 
 def test_a_servers_seconds_are_divided_among_all_that_it_did():

@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import random
 import resource
 import shutil
@@ -25,6 +26,8 @@ PROBES_PER_S = 10
 PATIENCE_S = {"judge": 1_800, "driver": 1_800, "servers": 90}
 OTHERS_PATIENCE_S = 150
 LOG_BYTES_KEPT = 100_000
+# The judge reads all over 20 GB, so it gets huge pages.
+SETTINGS = {"judge": {"MIMALLOC_ALLOW_THP": "1"}}
 
 
 @dataclass(frozen=True)
@@ -43,7 +46,8 @@ class Part:
         if self.me.role in ("recorder", "pages", "reader"):
             subprocess.run(self.lab("folder", f"--dir={self.scratch / 'world'}"), check=True)
         with (self.scratch / "program.log").open("wb") as log:
-            program = subprocess.Popen(self.command(), stdout=log, stderr=log)
+            settings = os.environ | SETTINGS.get(self.me.role, {})
+            program = subprocess.Popen(self.command(), stdout=log, stderr=log, env=settings)
         try:
             self.watch(program)
         finally:

@@ -5,6 +5,7 @@ import platform
 import re
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -45,12 +46,23 @@ def descendants() -> list[int]:
     return found
 
 
-def name_of(words: list[str]) -> str:
-    """A server is `baton serve` with its key's file, or the lab's wrapper with its number."""
-    if server := re.search(r"--server (\d+)|server-(\d+)\.key", " ".join(words)):
-        return f"server {int(server[1] or server[2])}"
+def name_of(process: Path) -> str:
+    """A server's log has its number in the world. Its key's file has that in its agency."""
+    if server := re.search(r"logs/server-(\d+)\.log$", str((process / "fd/2").readlink())):
+        return f"server {server[1]}"
+    words = (process / "cmdline").read_text().split("\0")
     program = Path(words[0]).name
     return words[1] if program.startswith("baton") else program
+
+
+def by_name(threads: Iterable[tuple[str, Seconds]]) -> dict[str, Seconds]:
+    """How long the threads of each name ran, and the longest that one ran or waited for a core."""
+    kinds: dict[str, Seconds] = {}
+    for name, used in threads:
+        kind = kinds.setdefault(name, {"run": 0, "awake": 0})
+        kind["run"] = round(kind["run"] + used["run"], 3)
+        kind["awake"] = max(kind["awake"], round(used["run"] + used["queued"], 3))
+    return kinds
 
 
 def machine_totals() -> Seconds:
@@ -91,13 +103,15 @@ class Program:
         busiest, totals = max(used, key=lambda task: used[task]["run"]), seconds_of(self.folder)
         spent, memory = since(totals, self.totals), stat_of(self.folder)[21]
         sample = {
-            "name": name_of((self.folder / "cmdline").read_text().split("\0")),
+            "name": name_of(self.folder),
             "cpu_s": round(spent["user"] + spent["system"], 2),
             "rss_mb": int(memory) * os.sysconf("SC_PAGE_SIZE") // 10**6,
             "busiest": [names[busiest], used[busiest]["run"]],
             "main": used[self.main_thread()],
             "probes": self.probes,
         }
+        if sample["name"] in ("drive", "run"):
+            sample["threads"] = by_name((names[task], it) for task, it in used.items())
         self.totals, self.threads, self.probes = totals, threads, Counter()
         self.sync_thread = next((task for task in threads if names[task] == "sync"), None)
         return sample

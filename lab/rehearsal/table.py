@@ -7,6 +7,7 @@ from operator import itemgetter
 from statistics import fmean, median
 from typing import Any
 
+from . import drivers
 from .results import SHARES, Outcome, Results, length_s, lines_of
 
 Row = list[object]
@@ -155,6 +156,13 @@ def machines(results: Results) -> Iterator[Row]:
         ]
 
 
+def late_drivers(results: Results) -> Iterator[Row]:
+    for it in drivers.of(results):
+        p99s = [it.p99(key) for key in drivers.LAGS]
+        shares = percent([*it.awake.values(), it.host_took])
+        yield [it.machine, *p99s, it.report["reports"]["failed"], *shares, it.blame]
+
+
 def faults(results: Results) -> Iterator[Row]:
     for it in results.report["faults"]:
         times = itemgetter("longest_stall_ms", "replaced_ms", "heal_ms", "whole_ms")(it)
@@ -164,6 +172,8 @@ def faults(results: Results) -> Iterator[Row]:
 def verdict(results: Results) -> Iterator[str]:
     for key in ["ok", "problems", "entities", "handoffs", "commands", "reports", "leader_changes"]:
         yield f"{key}: {json.dumps(results.report.get(key))}"
+    if behind := [it["judge_behind_s"] for it in results.report.get("drivers", [])]:
+        yield f"the judge was up to {max(behind):.1f} s behind its drivers"
     yield f"violations: {len(results.report.get('violations', []))}"
     shares = [it.report for it in results.with_role("servers") if it.report]
     costs = [it["cost"] for it in shares if it["cost"]["server_cores"] is not None]
@@ -198,6 +208,8 @@ def markdown(results: Results) -> str:
     last = ["servers", *(f"lag {it}" for it in times), "crossings", "blocks", "leader changes"]
     stalls = ["longest stall", "replaced", "healed", "whole", "handoff p99"]
     seconds = ["seconds", "median p50", "median p99", "worst p99"]
+    lags = [it.removesuffix("_ms").replace("_", " ") for it in drivers.LAGS]
+    of_drivers = ["machine", *lags, "reports failed", *drivers.CLIENTS, "host took", "late"]
     tally = Counter(why for *_, why in reasons(results))
     parts += [
         table(
@@ -217,5 +229,6 @@ def markdown(results: Results) -> str:
             "Why the last 10% of groups were last", ["", "groups"], map(list, tally.most_common())
         ),
         table("The very last", [*last, "busy", "held up", "why"], last_ones(results)),
+        table("Drivers: p99 in ms, and time awake", of_drivers, late_drivers(results)),
     ]
     return "\n".join(filter(None, parts))
