@@ -12,7 +12,6 @@ use std::{
 
 use baton_protocol::*;
 pub(crate) use goal::Goal;
-use goal::Next;
 
 use crate::{
     Ticket,
@@ -66,13 +65,7 @@ impl IndexReader {
         }
         let errand = |regions| {
             self.queries += 1;
-            let (regions, (asked, witnessed, again)) =
-                (Vec::from_iter(regions), Default::default());
-            let lookup = goal.lookup(regions[0]);
-            (
-                self.queries,
-                Errand { regions, lookup, asked, witnessed, again, pause: INDEX_PAUSE_MIN },
-            )
+            (self.queries, Errand::new(Vec::from_iter(regions), &goal))
         };
         let errands = chains.into_values().map(errand).collect();
         self.jobs.insert(ticket, Job { goal, deadline, errands });
@@ -88,7 +81,15 @@ impl IndexReader {
         let Some((mut errand, job)) = taken else { return };
         if errand.asked.get_mut(&server).and_then(|(_, awaited)| awaited.take()).is_some() {
             match Excerpts::unpacked(servers.world(), packed) {
-                Ok(excerpts) => errand.take((now, server), excerpts, &mut job.goal, servers),
+                Ok(excerpts) => {
+                    let mut done = errand.take((now, server), excerpts, &mut job.goal, servers);
+                    // A search asks for a bearer's lists while slower groups have yet to prove that they lack it.
+                    done.retain(|region| job.goal.wants_lists(*region));
+                    if !done.is_empty() {
+                        self.queries += 1;
+                        job.errands.insert(self.queries, Errand::new(done, &job.goal));
+                    }
+                }
                 Err(error) => servers.shun(now, server, &error),
             }
             errand.again = now.steady + errand.pause;
@@ -112,12 +113,7 @@ impl IndexReader {
         let is_over =
             |_: &Ticket, job: &mut Job| job.errands.is_empty() || now.steady >= job.deadline;
         while let Some((ticket, job)) = { self.jobs.extract_if(.., is_over).next() } {
-            match job.goal.end(servers.world(), ticket) {
-                Next::Tell(news) => updates.push(now, news),
-                Next::Ask(regions, goal) => {
-                    self.add((ticket, job.deadline), &regions, goal, servers.world());
-                }
-            }
+            updates.push(now, job.goal.end(servers.world(), ticket));
         }
         let mut wake = Moment::NEVER;
         for Job { deadline, errands, .. } in self.jobs.values_mut() {
@@ -140,6 +136,11 @@ impl IndexReader {
 }
 
 impl Errand {
+    fn new(regions: Vec<RegionId>, goal: &Goal) -> Self {
+        let (lookup, (asked, witnessed, again)) = (goal.lookup(regions[0]), Default::default());
+        Self { regions, lookup, asked, witnessed, again, pause: INDEX_PAUSE_MIN }
+    }
+
     fn ask_next(
         &mut self,
         now: Now,
@@ -173,14 +174,15 @@ impl Errand {
         sent.filter(|hash| **hash == header.hash()).count() > world.f()
     }
 
-    /// Drops each region that has had its final answer.
+    /// Drops and returns each region that has had its final answer.
     fn take(
         &mut self,
         (now, server): (Now, ServerId),
         Excerpts(excerpts): Excerpts,
         goal: &mut Goal,
         servers: &mut Servers,
-    ) {
+    ) -> Vec<RegionId> {
+        let mut done = Vec::new();
         for excerpt in excerpts.iter().take(SIBLINGS_MAX) {
             let region = excerpt.region();
             if !self.regions.contains(&region)
@@ -191,11 +193,16 @@ impl Errand {
             let answer =
                 match servers.verifier().excerpt((&self.lookup, goal.known(region)), excerpt) {
                     Ok(answer) => answer.into_inner(),
-                    Err(why) => return servers.refuse(now, server, why),
+                    Err(why) => {
+                        servers.refuse(now, server, why);
+                        break;
+                    }
                 };
             if goal.note(region, answer) {
                 self.regions.retain(|it| *it != region);
+                done.push(region);
             }
         }
+        done
     }
 }

@@ -8,32 +8,25 @@ use crate::{Narrowed, News, RegionCounts, RegionLists, Ticket};
 
 pub(crate) enum Goal {
     Counts(Tick, RegionCounts),
-    /// A region that has proven nothing may have any bearer.
-    Names(Tick, Vec<NameKey>, BTreeMap<RegionId, Bearers>),
+    /// A region that has proven nothing may have any bearer. The lists are of those that have notable ones.
+    Names(Tick, Vec<NameKey>, BTreeMap<RegionId, Bearers>, BTreeMap<RegionId, Arc<TickLists>>),
     Lists {
         tick: Tick,
         /// Answers are changes from these.
         known: RegionLists,
         newer: BTreeMap<RegionId, Arc<TickLists>>,
-        /// If they are for a search: its keys, and the regions that may have them.
-        search: Option<(Vec<NameKey>, Vec<RegionId>)>,
     },
-}
-
-/// What comes after a goal.
-pub(super) enum Next {
-    Tell(News),
-    Ask(Vec<RegionId>, Goal),
 }
 
 impl Goal {
     pub fn names(tick: Tick, names: &[Name], regions: &[RegionId]) -> Self {
         let keys = names.iter().map(|name| NameKey::of(name)).collect();
-        Self::Names(tick, keys, regions.iter().map(|it| (*it, Bearers::Anyone)).collect())
+        let bearers = regions.iter().map(|it| (*it, Bearers::Anyone)).collect();
+        Self::Names(tick, keys, bearers, BTreeMap::new())
     }
 
     pub fn lists(tick: Tick, known: RegionLists) -> Self {
-        Self::Lists { tick, known, newer: BTreeMap::new(), search: None }
+        Self::Lists { tick, known, newer: BTreeMap::new() }
     }
 
     /// Whether the region can have anything to say that is not known.
@@ -41,7 +34,7 @@ impl Goal {
         let (Self::Counts(tick, _) | Self::Names(tick, ..) | Self::Lists { tick, .. }) = self;
         let is_open = match self {
             Self::Counts(..) => true,
-            Self::Names(_, keys, _) => (1..=LOOKUP_NAMES_MAX).contains(&keys.len()),
+            Self::Names(_, keys, ..) => (1..=LOOKUP_NAMES_MAX).contains(&keys.len()),
             Self::Lists { .. } => self.known(region).is_none_or(|known| known.tick < *tick),
         };
         is_open && world.edition().plays_format11() && *tick > world.first_tick()
@@ -52,11 +45,20 @@ impl Goal {
         known.regions.get(&region).map(Arc::as_ref)
     }
 
+    /// Whether the region has proven that its lists have any bearer of the names, and has yet to give them.
+    pub(super) fn wants_lists(&self, region: RegionId) -> bool {
+        matches!(self, Self::Names(.., bearers, lists)
+            if bearers.get(&region) == Some(&Bearers::Notable) && !lists.contains_key(&region))
+    }
+
     /// For regions that are all [known](Self::known) at the same tick as this one.
     pub(super) fn lookup(&self, region: RegionId) -> IndexLookup {
         match self {
             Self::Counts(tick, _) => IndexLookup::Counts(*tick),
-            Self::Names(tick, keys, _) => IndexLookup::Names(*tick, keys.clone()),
+            Self::Names(tick, ..) if self.wants_lists(region) => {
+                IndexLookup::Lists { tick: *tick, classes: ClassChoice::all(), known: None }
+            }
+            Self::Names(tick, keys, ..) => IndexLookup::Names(*tick, keys.clone()),
             Self::Lists { tick, known, .. } => IndexLookup::Lists {
                 tick: *tick,
                 classes: known.classes.clone(),
@@ -75,8 +77,12 @@ impl Goal {
                 }
                 is_final
             }
-            (Self::Names(.., all), IndexAnswer::Names(bearers)) => {
+            (Self::Names(.., all, _), IndexAnswer::Names(bearers)) => {
                 all.insert(region, bearers);
+                true
+            }
+            (Self::Names(tick, .., all), IndexAnswer::Lists(lists)) if lists.tick == *tick => {
+                all.insert(region, lists.into());
                 true
             }
             (Self::Lists { tick, known, newer, .. }, IndexAnswer::Lists(new)) => {
@@ -94,28 +100,22 @@ impl Goal {
         }
     }
 
-    pub(super) fn end(self, world: &World, ticket: Ticket) -> Next {
-        Next::Tell(match self {
+    pub(super) fn end(self, world: &World, ticket: Ticket) -> News {
+        match self {
             Self::Counts(_, counts) => News::Counts(ticket, counts),
-            Self::Names(tick, keys, all) => {
+            Self::Names(tick, keys, all, lists) => {
                 let possible = all.iter().filter(|(_, it)| **it != Bearers::Nobody);
                 let regions = Vec::from_iter(possible.map(|(region, _)| *region));
-                if all.values().max().is_some_and(|it| *it <= Bearers::Notable) {
-                    let (known, newer) =
-                        (RegionLists::none_of(ClassChoice::all()), BTreeMap::new());
-                    let search = Some((keys, regions.clone()));
-                    return Next::Ask(regions, Self::Lists { tick, known, newer, search });
-                }
-                News::Narrowed(ticket, Narrowed { tick, regions, bearers: None })
-            }
-            Self::Lists { tick, mut known, newer, search } => {
-                known.regions.extend(newer);
-                let Some((keys, regions)) = search else {
-                    return Next::Tell(News::Lists(ticket, known));
-                };
-                let bearers = known.bearers((world, tick), &regions, &keys);
+                // A region that may have other bearers has given no lists, and they then say nothing.
+                let lists = RegionLists { classes: ClassChoice::all(), regions: lists };
+                let bearers = lists.bearers((world, tick), &regions, &keys);
+                let bearers = bearers.filter(|_| !all.is_empty());
                 News::Narrowed(ticket, Narrowed { tick, regions, bearers })
             }
-        })
+            Self::Lists { mut known, newer, .. } => {
+                known.regions.extend(newer);
+                News::Lists(ticket, known)
+            }
+        }
     }
 }

@@ -181,3 +181,18 @@ fn colluders_that_name_a_far_tick_do_not_move_the_clients_time() {
     present(&mut bench, &[WEST]);
     assert_eq!(bench.ask(|session, now| session.time(now)).tick, Tick(20));
 }
+
+#[test]
+fn slow_groups_are_not_waited_for_beyond_the_tick_that_was_due_when_the_read_began() {
+    // After a long roll call, that tick would be one whose indexes the servers have forgotten.
+    for (delay_ticks, expected) in [(3, 10), (9, 14)] {
+        let mut bench = Bench::new(row(2, Vec::new(), |_| {}));
+        present(&mut bench, &[WEST, MIDDLE]);
+        bench.run_until(|bench| bench.tick() == Tick(10));
+        bench.groups.iter_mut().for_each(|group| group.is_stalled = true);
+        bench.servers.iter_mut().for_each(|server| server.distance_ms = delay_ticks * TICK_MS);
+        let ticket = bench.ask(|it, now| it.confirm_tick(now, &[WEST, MIDDLE], TIMEOUT)).unwrap();
+        let News::Present(_, now) = bench.wait_for(ticket) else { panic!("no tick") };
+        assert_eq!(now.tick, Tick(expected));
+    }
+}

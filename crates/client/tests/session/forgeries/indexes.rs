@@ -157,6 +157,23 @@ fn a_bearer_in_a_list_does_not_hide_a_namesake_that_is_in_none() {
 }
 
 #[test]
+fn a_bearers_lists_are_fetched_while_a_slow_region_has_yet_to_answer() {
+    let engine = labelled(named("Engine 7", vehicle(5, 0, Plan::Stop)));
+    let mut bench = Bench::new(row(3, vec![engine], |_| {}));
+    bench.group(EAST).is_stalled = true;
+    bench.run_ticks(5);
+    let ticket = bench.ask(|it, now| it.narrow(now, &ALL, &[name("engine 7")], Tick(4))).unwrap();
+    bench.run_ticks(4);
+    let is_for_lists =
+        |it: &Request| matches!(it, Request::Index { lookup: IndexLookup::Lists { .. }, .. });
+    assert_eq!((bench.count_requests(is_for_lists), bench.last_word(ticket).is_none()), (1, true));
+    bench.group(EAST).is_stalled = false;
+    let News::Narrowed(_, narrowed) = bench.wait_for(ticket) else { panic!("no regions") };
+    assert_eq!(narrowed.bearers.as_ref().map(Vec::len), Some(1));
+    assert_eq!(bench.count_requests(is_for_lists), 1);
+}
+
+#[test]
 fn a_bearer_in_a_crowded_class_is_left_to_a_snapshot() {
     let one = |n: usize| labelled(named(&format!("Engine {n}"), vehicle(5, 0, Plan::Stop)));
     let mut bench = Bench::new(row(3, (0..=LIST_MEMBERS_MAX).map(one).collect(), |_| {}));
