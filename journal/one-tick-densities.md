@@ -52,4 +52,5 @@ A count with `allow_stale=true` can have a region at an earlier tick. That is no
 | test | change |
 | --- | --- |
 | `test_density_is_counted_from_checkpoints_and_mirrors_only_what_is_viewed` | Each region's count must equal a snapshot's, where it had a range. It required one live region beside three old ones, which was the fault. It now requires that a grid of that region alone is live, and that the whole world's is not. |
+| `lab/readers/whole/reads.py` | Every density must have one tick and be exact. It allowed 2% among different ticks. |
 | `test_a_populous_density_keeps_its_certified_counts_in_a_pause` | Its world of 260,000 must now be played on to the pause for both callers, and it is renamed. `a_world_is_not_downloaded_in_a_pause_unless_it_is_known_to_be_small_enough` has the limit. |

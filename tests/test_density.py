@@ -10,12 +10,12 @@ from conftest import PATIENCE_S, eventually
 CARS = 300
 
 
-def busy_world(make_world, tmp_path, grid):
+def busy_world(make_world, tmp_path, grid, *options):
     """Cars shuttle over the first border, each at its own speed."""
     rows = [f"970,{10 + 3 * n},1030,{10 + 3 * n},vehicle,patrol,{20 + n % 70}" for n in range(CARS)]
     table = tmp_path / "cars.csv"
     table.write_text("\n".join(["x_m,y_m,to_x_m,to_y_m,kind,plan,speed_mps", *rows]))
-    return make_world("--grid", grid, "--load", f"agency-0={table}")
+    return make_world("--grid", grid, "--load", f"agency-0={table}", *options)
 
 
 def whole(gateway, query):
@@ -58,6 +58,24 @@ def test_a_running_density_is_a_snapshot_of_one_tick(make_world, tmp_path, size,
         return len(ticks) >= (3 if size == "2x1" else 1)
 
     eventually(has_seen_enough, "whole densities")
+
+
+def test_a_region_that_has_halted_is_named_and_holds_up_no_other(make_world, tmp_path):
+    world = busy_world(make_world, tmp_path, "2x1", "--servers", 8)
+    first = world.gateway()
+    eventually(lambda: whole(first, ""), "a whole density")
+    for member in first.json("/v1/world")["regions"][1]["group"]:
+        world.servers[member["server"]].kill()
+    gateway = world.gateway()
+
+    def of_the_rest():
+        grid = gateway.json("/v1/density")
+        return grid["regions"] and grid
+
+    grid = eventually(of_the_rest, "the other region")
+    assert ([it["region"] for it in grid["regions"]], grid["loading"]) == ([0], [1])
+
+    assert 0 < sum(grid["counts"]) <= CARS
 
 
 def test_a_replayed_density_is_of_one_tick(make_world, tmp_path):

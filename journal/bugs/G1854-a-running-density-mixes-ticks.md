@@ -13,4 +13,4 @@ That was so for any grid that downloaded checkpoints, for the mirror's regions b
 
 **Cost.** A region that is downloaded is also played on, by half a minute on average. One that has halted drops out of the grid after about a minute.
 
-**Tests.** `tests/test_density.py`, whose four cases failed before, and `a_grid_has_the_newest_tick_that_lacks_the_fewest_regions_and_is_young_enough`.
+**Tests.** `tests/test_density.py`, of which four cases were seen to fail before, and `a_grid_has_the_newest_tick_that_lacks_the_fewest_regions_and_is_young_enough`.

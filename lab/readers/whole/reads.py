@@ -42,11 +42,9 @@ def density(gateway: Gateway, world: World, seconds: int) -> Figures:
         grid = get("/v1/density?cell_m=256&max_age_s=60")
         lacking = world.entities - sum(grid["counts"]) - sum(grid["fire"])
         error = max(-lacking, lacking - world.latecomers) - world.turnover
-        # If regions are counted at different ticks, those who cross count twice or not at all.
-        is_exact = len({it["tick"] for it in grid["regions"]}) == 1
-        exact.append(is_exact and not grid["loading"])
-        most = 0 if is_exact else 0.02 * world.entities
-        check(grid["loading"] or error <= most, f"the density is out by {error}")
+        check(len({it["tick"] for it in grid["regions"]}) <= 1, "the density mixes ticks")
+        exact.append(not grid["loading"])
+        check(grid["loading"] or error <= 0, f"the density is out by {error}")
         return not grid["loading"]
 
     first, meter, times = until_answered(gateway, is_whole), Meter(gateway), []
