@@ -109,6 +109,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [mirror](mirror.md): the gateway keeps one copy of each region, with a page for each of its last ticks, and every reader picks its own tick.
 - [lanes](lanes.md): a gateway reads its regions in further sessions, on their own threads and links, and writes in one.
 - [less-than-a-region](less-than-a-region.md): each header commits to a trie of names, and every 120th to counts, so one replica can prove either.
+- [wide-reads](wide-reads.md): a wide snapshot follows no region while others load, and why names and watches wait for the slowest group.
 - [one-tick-densities](one-tick-densities.md): every region of a density is played on to one tick, so everyone counts once.
 - [tokens](tokens.md): the gateway always needs a token, with separate ones to view, command and control.
 - [gateway-tls](gateway-tls.md): the gateway takes a lasting token only over TLS, with a certificate of its own, and its map is built in.

@@ -64,6 +64,15 @@ def test_aircraft_are_watched_found_and_counted_in_the_whole_world(wide):
     assert json.loads(found)["entity"]["id"] == tanker
 
 
+def test_a_wide_snapshot_is_of_now_and_follows_no_region(make_world):
+    world = make_world("--grid", "16x16", "--tick-hz", 2, "--population", 1000)
+    gateway = world.gateway()
+    fire = world.gateway().spawn("fire", 15_500, 15_500)
+    ids = [it["id"] for it in gateway.json("/v1/snapshot")["entities"]]
+    assert fire in ids and len(set(ids)) == len(ids) == 1001
+    assert mirrors(gateway) == 0
+
+
 def test_a_density_from_certified_counts_has_no_live_region_beside_them(make_world, tmp_path):
     rows = [f"{990 + n % 20},{10 + 4 * n},vehicle,wander,40,1" for n in range(200)]
     table = tmp_path / "cars.csv"

@@ -24,6 +24,7 @@ mod source;
 mod tests;
 mod thinning;
 mod touches;
+mod uptake;
 mod view;
 
 use std::{
@@ -48,6 +49,7 @@ use tokio::{
     runtime::Handle,
     time::{Instant, sleep},
 };
+use uptake::Uptake;
 pub use view::View;
 
 use crate::{
@@ -68,6 +70,7 @@ pub struct Mirror {
     headroom: Arc<Headroom>,
     retention: Retention,
     threads: OnceLock<Handle>,
+    uptake: Uptake,
 }
 
 enum Opened {
@@ -111,8 +114,8 @@ impl Mirror {
     }
 
     pub fn retaining(source: Arc<dyn Source>, retention: Retention) -> Arc<Self> {
-        let (regions, headroom, threads) = Default::default();
-        Arc::new(Self { source, regions, headroom, retention, threads })
+        let (regions, headroom, threads, uptake) = Default::default();
+        Arc::new(Self { source, regions, headroom, retention, threads, uptake })
     }
 
     /// Has feeds run there, and not on their first readers' threads. A large mirror always has blocks waiting,
@@ -143,6 +146,13 @@ impl Mirror {
             entries.insert(0, self.start(region, now, Tick::NEVER));
         }
         entries[0].want()
+    }
+
+    /// Whether it can afford to follow those of these regions that it does not follow yet.
+    pub fn may_follow(&self, wanted: &[RegionId]) -> bool {
+        let regions = self.regions();
+        let is_followed = |it| regions.get(it).into_iter().flatten().any(|it| it.feed.follows());
+        self.uptake.allows(wanted.iter().filter(|it| !is_followed(it)).count())
     }
 
     /// A feed that has the region at `tick`, or is likely to get there.

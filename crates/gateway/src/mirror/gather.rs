@@ -49,7 +49,11 @@ impl Picture {
         // The views that have come keep their sheets from forgetting. That is free only in feeds of the past.
         let wait =
             if matches!(at, At::Now(_)) { Wait::InAll(patience) } else { Wait::ForEach(patience) };
+        let began = Instant::now();
         let picture = Self::new(tick, tick, views(mirror, &filter.regions, at, wait).await?);
+        if matches!(at, At::Past(_)) {
+            mirror.uptake.note(filter.regions.len(), began);
+        }
 
         let mut awaited = BTreeMap::<_, Awaited>::new();
         for released in picture.undecided(filter) {

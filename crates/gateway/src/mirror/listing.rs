@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, vec};
 
 use baton_protocol::RegionId;
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 
 use super::Picture;
 use crate::{filter::Filter, seen::Seen};
@@ -21,7 +22,11 @@ impl Listing {
 
     /// Picks out all that is left, so that the mirror can forget the tick. Returns how many that is.
     pub fn detach(&mut self) -> usize {
-        while self.pick() {}
+        if let Some((picture, filter, regions)) = self.rest.take() {
+            let owned = regions.as_slice().par_iter().map(|it| picture.owned_by(*it, &filter));
+            let owned: Vec<_> = owned.filter(|owned| !owned.is_empty()).collect();
+            self.picked.extend(owned.into_iter().map(Vec::into_iter));
+        }
         self.picked.iter().map(ExactSizeIterator::len).sum()
     }
 
