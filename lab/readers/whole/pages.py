@@ -1,6 +1,7 @@
 """Many map pages, each asking what web/src/model/picture.ts asks, over TLS."""
 
 import asyncio
+import json
 import math
 import multiprocessing
 import random
@@ -15,7 +16,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from ..questions import Box, Figures, check, spread
-from ..stage import Gateway, RefusedError
+from ..stage import Gateway
 from . import tiles
 from .meter import Meter
 from .world import REGION_M, World
@@ -32,6 +33,11 @@ HOT_SPOTS = 6
 OPENING_S = 5
 LOADING_S = 40
 CHECKED_IN = 16
+# Those are checked when the timing ends, and at these steps back from then.
+CHECK_EVERY_S = 60
+SNAPSHOT_PATIENCE_S = 60
+# A sample's rule was made from one of the counts of this time.
+SAMPLE_TICKS = 35 * tiles.TICK_HZ
 
 
 @dataclass
@@ -43,6 +49,8 @@ class Page:
     counts: Counter[str] = field(default_factory=Counter)
     times_ms: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
     views: list[bytes] = field(default_factory=list)
+    # By the place of the view that has the same tick.
+    snapshots: dict[int, bytes] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -53,6 +61,9 @@ class Run:
     sends_changes: bool
     timed_from: float
     until: float
+
+    def is_timed(self) -> bool:
+        return self.timed_from <= time.time() < self.until
 
 
 class Line:
@@ -74,18 +85,18 @@ class Line:
         head = (await reader.readuntil(b"\r\n\r\n")).decode()
         status, *lines = head.strip().split("\r\n")
         headers = dict(line.split(": ", 1) for line in lines)
-        body = await reader.readexactly(int(headers.get("content-length", 0)))
+        body = bytearray(await reader.readexactly(int(headers.get("content-length", 0))))
         while "transfer-encoding" in headers:
             chunk = await reader.readexactly(int(await reader.readline(), 16) + 2)
             body += chunk[:-2]
             if len(chunk) == 2:
                 break
         is_refused = status.split()[1] >= "400"
-        if self.run.timed_from <= time.time() < self.run.until:
+        if self.run.is_timed():
             self.page.received += len(head) + len(body)
             self.page.counts["refused"] += is_refused
             self.page.times_ms[path.split("?")[0]].append(1e3 * (time.time() - began))
-        return headers, None if is_refused else body
+        return headers, None if is_refused else bytes(body)
 
 
 def plain(headers: dict[str, str], body: bytes, most: int = 0) -> bytes:
@@ -117,9 +128,9 @@ async def look(run: Run, page: Page, trust: ssl.SSLContext) -> Page:
         if body:
             head = tiles.head_of(plain(headers, body, 2_000))
             known_view = head["known"]
-            page.counts["stale"] += time.time() > run.timed_from and bool(
-                head["stale"] + head["loading"]
-            )
+            if run.is_timed():
+                page.counts.update(it for it in ["stale", "loading"] if head[it])
+                page.times_ms["age_of_view"].append(1e3 * time.time() - head["due_unix_ms"])
             page.views += [plain(headers, body)] if page.is_checked else []
 
     def asks(path: str, header: str = "") -> Callable[[Line], Awaitable[object]]:
@@ -144,33 +155,62 @@ async def look(run: Run, page: Page, trust: ssl.SSLContext) -> Page:
         polls.append(poll(0.25, asks(f"/v1/view?{box}&limit={LIMIT}")))
         polls.append(poll(2, asks(f"/v1/entities.geojson?{box}&limit=600")))
     await asyncio.sleep(random.uniform(0, OPENING_S))
+    snapshots = asyncio.create_task(take_snapshots(run, page, trust))
     with suppress(TimeoutError):
         await asyncio.wait_for(asyncio.gather(*polls), run.until + 5 - time.time())
+    with suppress(TimeoutError):
+        await asyncio.wait_for(snapshots, SNAPSHOT_PATIENCE_S)
     return page
 
 
-def snapshot_for(gateway: Gateway, page: Page) -> tiles.Places | None:
-    """At the tick of its last whole view. It drops those after that."""
-    while page.views and any(tiles.head_of(page.views[-1])[it] for it in ["stale", "loading"]):
-        page.views.pop()
-    with suppress(IndexError, RefusedError):
-        tick = tiles.head_of(page.views[-1])["tick"]
-        listed = gateway.caller()(f"/v1/snapshot?{page.box}&tick={tick}")["entities"]
-        return {it["id"]: (round(1e3 * it["x_m"]), round(1e3 * it["y_m"])) for it in listed}
-    return None
+def is_current(view: bytes) -> bool:
+    head = tiles.head_of(view)
+    return not head["stale"] + head["loading"]
 
 
-def check_against(truth: tiles.Places, page: Page) -> None:
-    head, drawn = tiles.head_of(page.views[-1]), tiles.drawn(page.views)
-    if head["sample_of"] is None:
+async def take_snapshots(run: Run, page: Page, trust: ssl.SSLContext) -> None:
+    """Each is asked for at once, since the servers may be gone by the time that views are drawn."""
+    line = Line(run, Page(page.screen, page.box, is_checked=False), trust)
+    steps = range(0, round(run.until - run.timed_from), CHECK_EVERY_S) if page.is_checked else []
+    for due in sorted(run.until - step for step in steps):
+        await asyncio.sleep(due - time.time())
+        while time.time() < run.until and not any(map(is_current, page.views[-1:])):
+            await asyncio.sleep(0.1)
+        current = (n for n in reversed(range(len(page.views))) if is_current(page.views[n]))
+        if (last := next(current, None)) is not None and last not in page.snapshots:
+            tick = tiles.head_of(page.views[last])["tick"]
+            _, body = await line.get(f"/v1/snapshot?{page.box}&tick={tick}")
+            page.snapshots |= {last: body} if body else {}
+
+
+def check_views(page: Page) -> None:
+    screen, heads = tiles.Screen(), []
+    for place, view in enumerate(page.views[: max(page.snapshots, default=-1) + 1]):
+        screen.apply(view)
+        heads.append(screen.head)
+        if place in page.snapshots:
+            listed = json.loads(page.snapshots.pop(place))["entities"]
+            truth = {it["id"]: (round(1e3 * it["x_m"]), round(1e3 * it["y_m"])) for it in listed}
+            lately = [it for it in heads if it["tick"] + SAMPLE_TICKS >= screen.head["tick"]]
+            whole = [it["sample_of"] for it in lately if it["sample_of"] and not it["loading"]]
+            check_against(truth, screen, whole, page.box)
+            page.counts["checks"] += 1
+    page.counts["checked" if page.counts["checks"] else "unchecked"] += 1
+
+
+def check_against(truth: tiles.Places, screen: tiles.Screen, counts: list[int], box: Box) -> None:
+    drawn = screen.drawn()
+    if screen.head["sample_of"] is None:
         # One that has crossed to a region off the screen stays until its release is settled.
-        check(drawn.items() >= truth.items(), f"the page of {page.box} lacks some")
+        check(drawn.items() >= truth.items(), f"the page of {box} lacks some")
         check(all(is_at_a_border(drawn[it]) for it in drawn.keys() - truth), "a page has too many")
     else:
         strays = [drawn[it] for it in drawn if drawn[it] != truth.get(it)]
-        check(all(map(is_at_a_border, strays)), f"the page of {page.box} misplaces some")
-        check(abs(len(drawn) / LIMIT - 1) < 0.05, f"a sample has {len(drawn)}")
-    page.counts["checked"] += 1
+        check(all(map(is_at_a_border, strays)), f"the page of {box} misplaces some")
+        # Until it is taken again, a sample grows and shrinks with its crowd.
+        sizes = [LIMIT, *(LIMIT * len(truth) / count for count in counts)]
+        is_near = 0.95 * min(sizes) < len(drawn) < 1.05 * max(sizes)
+        check(is_near, f"a sample of {len(truth)} has {len(drawn)}")
 
 
 def is_at_a_border(place_mm: tuple[int, int]) -> bool:
@@ -182,14 +222,9 @@ def look_all(run: Run, pages: list[Page]) -> list[Page]:
         trust = run.gateway.trust()
         return await asyncio.gather(*(look(run, page, trust) for page in pages))
 
-    seen = [page for page in asyncio.run(together()) if page.views]
-    # All are asked for first, since a long run's views take a while to draw.
-    for page, truth in [(it, snapshot_for(run.gateway, it)) for it in seen]:
-        if truth is None:
-            page.counts["unchecked"] += 1
-        else:
-            check_against(truth, page)
-    for page in pages:
+    for page in asyncio.run(together()):
+        if page.is_checked and page.screen != "world" and run.sends_changes:
+            check_views(page)
         page.views, page.times_ms = [], dict(page.times_ms)
     return pages
 

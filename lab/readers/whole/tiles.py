@@ -38,15 +38,20 @@ def head_of(answer: bytes) -> Any:
     return json.loads(answer[: answer.index(b"\n")])
 
 
-def drawn(answers: list[bytes]) -> Places:
-    """The places on the screen after the last, in millimetres. It keeps what a map would drop."""
-    tiles: dict[int, dict[int, Leg]] = {}
-    for answer in answers:
-        source, parts = BytesIO(answer), []
-        source.readline()
+class Screen:
+    """It keeps what a map would drop."""
+
+    def __init__(self) -> None:
+        self.tiles: dict[int, dict[int, Leg]] = {}
+        self.parts: list[tuple[int, dict[int, Leg]]] = []
+        self.head: Any = None
+
+    def apply(self, answer: bytes) -> None:
+        source, self.parts = BytesIO(answer), []
+        self.head = json.loads(source.readline())
         while source.tell() < len(answer):
             region, tick, form, west, south, _, _ = (number(source) for _ in range(7))
-            tile = tiles[region] if form == CHANGES else {}
+            tile = self.tiles[region] if form == CHANGES else {}
             for (gone,) in table(source, 1):
                 del tile[gone]
             for entity, _, x, y, vx, vy, since, until in table(source, 8):
@@ -56,10 +61,19 @@ def drawn(answers: list[bytes]) -> Places:
                 tile[entity] = [west + x, south + y, vx, vy, tick + since, tick + until, hops]
                 source.read(name)
             if form != LOOSE:
-                tiles[region] = tile
-            parts.append((tick, tile))
-    copies = [(leg[6], it, place(leg, tick)) for tick, tile in parts for it, leg in tile.items()]
-    west, south, east, north = head_of(answers[-1])["box_mm"]
-    return {
-        it: (x, y) for _, it, (x, y) in sorted(copies) if west <= x < east and south <= y < north
-    }
+                self.tiles[region] = tile
+            self.parts.append((tick, tile))
+
+    def drawn(self) -> Places:
+        """The places after the last answer, in millimetres."""
+        legs = ((tick, *entry) for tick, tile in self.parts for entry in tile.items())
+        copies = sorted((leg[6], it, place(leg, tick)) for tick, it, leg in legs)
+        west, south, east, north = self.head["box_mm"]
+        return {it: (x, y) for _, it, (x, y) in copies if west <= x < east and south <= y < north}
+
+
+def drawn(answers: list[bytes]) -> Places:
+    screen = Screen()
+    for answer in answers:
+        screen.apply(answer)
+    return screen.drawn()
