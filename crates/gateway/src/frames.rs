@@ -1,7 +1,7 @@
-//! The ticks that maps are shown. All get the same, so that they need the same changes.
+//! The ticks that maps are shown. The servers are asked what is now once a frame, for all maps together.
 //!
-//! A roll call lasts until its slowest region has answered. So the maps that show a slow region have one of
-//! their own, and hold up no others.
+//! Each map has its answer as soon as its own regions are heard. Among a thousand regions some are always
+//! slow, so one answer for all would always be late. Maps of the same regions get the same tick.
 
 use std::{
     collections::BTreeMap,
@@ -11,54 +11,71 @@ use std::{
 
 use baton_client::{Error, Present};
 use baton_protocol::RegionId;
-use tokio::time::Instant;
-
-use crate::{
-    roll_call::RollCall,
-    world_clock::{Beat, WorldClock},
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep_until},
 };
+
+use crate::world_clock::{Beat, WorldClock};
 
 /// All maps are brought up to date together, this often.
 pub const FRAME: Duration = Duration::from_millis(250);
-/// A region is slow if it takes longer to answer. A map has time left to ask for the next frame.
-const PROMPT: Duration = Duration::from_millis(200);
-/// It is then taken to be slow for this long.
-const SLOW_FOR: Duration = Duration::from_secs(10);
 /// How long a map waits for the servers to say what is now. It shows what is late as stale.
 pub const VIEW_PATIENCE: Duration = Duration::from_secs(1);
 
+/// The servers' answer, and the time as it was just after.
+type Frame = Arc<(Result<Present, Error>, Beat)>;
+
 pub struct Frames {
-    prompt: Arc<RollCall>,
-    patient: Arc<RollCall>,
-    slow_until: Mutex<BTreeMap<RegionId, Instant>>,
+    clock: Arc<dyn WorldClock>,
+    next: Mutex<Next>,
+}
+
+struct Next {
+    due: Instant,
+    /// By their regions.
+    maps: BTreeMap<Vec<RegionId>, Vec<oneshot::Sender<Frame>>>,
 }
 
 impl Frames {
-    pub fn new(clock: Arc<dyn WorldClock>) -> Self {
-        let [prompt, patient] =
-            [PROMPT, VIEW_PATIENCE].map(|timeout| RollCall::new(clock.clone(), FRAME, timeout));
-        Self { prompt, patient, slow_until: Mutex::default() }
+    pub fn new(clock: Arc<dyn WorldClock>) -> Arc<Self> {
+        Arc::new(Self { clock, next: Next { due: Instant::now(), maps: BTreeMap::new() }.into() })
     }
 
-    /// As [`RollCall::join`].
-    pub async fn next(&self, regions: &[RegionId]) -> Arc<(Result<Present, Error>, Beat)> {
-        let now = Instant::now();
-        let is_slow = |region| self.slow_until().get(region).is_some_and(|until| now < *until);
-        if !regions.iter().any(is_slow) {
-            let reply = self.prompt.join(regions).await;
-            let is_unheard =
-                |it: &&RegionId| reply.0.as_ref().map_or(true, |now| now.unheard.contains(it));
-            let slow = Vec::from_iter(regions.iter().filter(is_unheard));
-            if slow.is_empty() {
-                return reply;
+    /// Its question is asked after this call, so its tick has all that was acknowledged before.
+    pub async fn next(self: &Arc<Self>, regions: &[RegionId]) -> Frame {
+        let (sender, frame) = oneshot::channel();
+        {
+            let Next { due, maps } = &mut *self.waiting();
+            if maps.is_empty() {
+                tokio::spawn(self.clone().ask_at(*due));
             }
-            self.slow_until().extend(slow.into_iter().map(|region| (*region, now + SLOW_FOR)));
+            maps.entry(regions.into()).or_default().push(sender);
         }
-        self.patient.join(regions).await
+        frame.await.unwrap_or_else(|_| Arc::new((Err(Error::Stopped), self.clock.beat())))
     }
 
-    fn slow_until(&self) -> MutexGuard<'_, BTreeMap<RegionId, Instant>> {
-        self.slow_until.lock().expect("no reader has panicked")
+    async fn ask_at(self: Arc<Self>, due: Instant) {
+        sleep_until(due).await;
+        let next = Next { due: Instant::now() + FRAME, maps: BTreeMap::new() };
+        let maps = std::mem::replace(&mut *self.waiting(), next).maps;
+        let (regions, maps): (Vec<_>, Vec<_>) = maps.into_iter().unzip();
+        let answers = self.clock.present_of_each(&regions, VIEW_PATIENCE).into_iter().zip(maps);
+        let answers = answers.map(|(answer, maps)| answer.map(|present| (present, maps)));
+        // The time is behind the client's lock, so it is read once for those that come together.
+        let mut answers = FuturesUnordered::from_iter(answers).ready_chunks(regions.len());
+        while let Some(some) = answers.next().await {
+            let beat = self.clock.beat();
+            for (present, maps) in some {
+                let frame = Arc::new((present, beat.clone()));
+                maps.into_iter().for_each(|map| _ = map.send(frame.clone()));
+            }
+        }
+    }
+
+    fn waiting(&self) -> MutexGuard<'_, Next> {
+        self.next.lock().expect("no reader has panicked")
     }
 }
 
@@ -101,7 +118,7 @@ mod tests {
         let time = Time { tick, unix_us: 0, phase, clock_error: None };
         let frames = Frames::new(Arc::new(Servers(Beat { time, schedule })));
         let end = Instant::now() + Duration::from_secs(30);
-        let frames_and_stale = async |ms| {
+        let frames_until = async |ms, end| {
             let region = RegionId(ms);
             let (mut shown, mut stale) = (0, 0);
             while Instant::now() < end {
@@ -112,8 +129,12 @@ mod tests {
             (shown, stale)
         };
         let (quick, slow, dead) =
-            tokio::join!(frames_and_stale(30), frames_and_stale(800), frames_and_stale(5_000));
+            tokio::join!(frames_until(30, end), frames_until(800, end), frames_until(5_000, end));
         assert!(quick.0 >= 120 && slow.0 >= 20, "{quick:?} {slow:?}");
         assert_eq!((quick.1, slow.1, dead.1), (0, 0, dead.0));
+
+        let end = Instant::now() + Duration::from_secs(30);
+        let (a_little_slow, _) = tokio::join!(frames_until(210, end), frames_until(5_000, end));
+        assert!(a_little_slow.0 >= 120, "{a_little_slow:?}");
     }
 }

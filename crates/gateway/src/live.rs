@@ -21,7 +21,7 @@ pub struct Live {
     pub census: Arc<Census>,
     pub certified: Arc<Certified>,
     pub timekeeper: Arc<Timekeeper>,
-    pub frames: Frames,
+    pub frames: Arc<Frames>,
     surveyor: Surveyor,
 }
 

@@ -38,7 +38,7 @@ pub use feed::Feed;
 pub use gather::{At, PATIENCE, nearly, preload};
 pub use index::Row;
 pub use listing::Listing;
-pub use pages::Change;
+pub use pages::{Bookmark, Change};
 pub use picture::Picture;
 pub use reading::Reading;
 pub use retention::Retention;
@@ -221,6 +221,13 @@ impl Mirror {
     pub fn has(&self, region: RegionId, tick: Tick) -> bool {
         let has_it = |it: &Entry| it.feed.oldest() <= tick && it.feed.tick() >= Some(tick);
         self.regions().get(&region).is_some_and(|entries| entries.iter().any(has_it))
+    }
+
+    /// See [`Pages::bookmark`](pages::Pages::bookmark). `None` unless the region is followed, and has loaded.
+    pub fn bookmark(&self, region: RegionId, tick: Option<Tick>) -> Option<Bookmark> {
+        let sheet =
+            self.regions().get(&region)?.iter().find(|it| it.feed.follows())?.feed.sheet()?;
+        Some(sheet.read().pages.bookmark(tick))
     }
 
     fn start(&self, region: RegionId, first: Tick, goal: Tick) -> Entry {

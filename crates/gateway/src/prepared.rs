@@ -1,6 +1,6 @@
 //! Answers that are encoded and compressed off the threads that serve requests, and once for all who share them.
 
-use std::{io::Write, sync::Arc, time::Duration};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 
 use axum::{
     body::Bytes,
@@ -10,7 +10,7 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
-use flate2::{Compression, Crc, write::DeflateEncoder};
+use flate2::{Compress, Compression, Crc, FlushCompress};
 use moka::{future::Cache, policy::EvictionPolicy};
 use tokio::sync::Semaphore;
 
@@ -84,6 +84,11 @@ impl Prepared {
     }
 }
 
+thread_local! {
+    /// Its tables are so long that the allocator would get new pages from the system for each answer.
+    static DEFLATER: RefCell<Compress> = Compress::new(Compression::new(GZIP_LEVEL), false).into();
+}
+
 /// It leaves the stream open.
 fn deflate(plain: &[u8]) -> (Vec<u8>, Crc) {
     let mut sum = Crc::new();
@@ -91,9 +96,15 @@ fn deflate(plain: &[u8]) -> (Vec<u8>, Crc) {
         return (Vec::new(), sum);
     }
     sum.update(plain);
-    let mut encoder = DeflateEncoder::new(Vec::new(), Compression::new(GZIP_LEVEL));
-    let deflated = encoder.write_all(plain).and_then(|()| encoder.flush_finish());
-    (deflated.expect("it is written to memory"), sum)
+    // More than data that does not compress can come to.
+    let mut deflated = Vec::with_capacity(plain.len() + plain.len() / 8 + 64);
+    DEFLATER.with_borrow_mut(|deflater| {
+        deflater.reset();
+        deflater.compress_vec(plain, &mut deflated, FlushCompress::Sync).expect("it is new");
+    });
+    assert!(deflated.len() < deflated.capacity(), "it had room to finish");
+    deflated.shrink_to_fit();
+    (deflated, sum)
 }
 
 pub struct PreparedAnswers(Cache<(String, Encoding), Arc<Prepared>>);
@@ -121,7 +132,7 @@ impl PreparedAnswers {
 #[cfg(test)]
 mod tests {
     use std::{
-        io::read_to_string,
+        io::{Read, read_to_string},
         sync::atomic::{AtomicUsize, Ordering::Relaxed},
     };
 
@@ -149,6 +160,17 @@ mod tests {
         };
         join_all([(0, 0), (0, 3), (50_000, 0), (50_000, 1), (50_000, 20_000)].map(ask)).await;
         assert_eq!(MADE.load(Relaxed), 2);
+    }
+
+    #[tokio::test]
+    async fn noise_comes_out_whole_though_it_grows() {
+        for bytes in [1, 7, 300, 70_000, 3_000_000] {
+            let noise = Vec::from_iter((0..bytes).map(|_| rand::random::<u8>()));
+            let body = Prepared::new(noise.clone(), Encoding::Gzip).ending_in("", "").into_body();
+            let (body, mut plain) = (to_bytes(body, usize::MAX).await.unwrap(), Vec::new());
+            GzDecoder::new(&body[..]).read_to_end(&mut plain).unwrap();
+            assert!(plain == noise, "{bytes} bytes");
+        }
     }
 
     #[test]

@@ -77,11 +77,14 @@ impl Known {
     /// Whether changes will do for half of the page's tiles or more. If it waited among whole views for the
     /// sake of one region that has just loaded, it would lose them all.
     pub fn leads_to(&self, picture: &Picture, screen: &Screen) -> bool {
-        let is_held =
-            |view: &View| self.ticks.get(&view.region()).is_some_and(|it| view.recalls(*it));
+        let is_held = |view: &View| self.tick_of(view.region()).is_some_and(|it| view.recalls(it));
         let views = || picture.views(&screen.filter);
         self.query == screen.query
             && 2 * views().filter(|it| is_held(it)).count() >= views().count()
+    }
+
+    pub fn tick_of(&self, region: RegionId) -> Option<Tick> {
+        self.ticks.get(&region).copied()
     }
 
     pub fn text(&self) -> String {
@@ -179,7 +182,7 @@ impl Screens {
         let ((id, now), (held_id, held)) =
             (cut((view.tick(), area, sample)), held.map(cut).unzip());
         self.tiles.get_with((view.region(), screen.query, id, held_id), || {
-            wire::write(&tile::changes(view, &screen.filter, &now, held.as_ref())).into()
+            wire::write(tile::changes(view, &screen.filter, &now, held.as_ref())).into()
         })
     }
 
@@ -191,19 +194,21 @@ impl Screens {
         }
         let tick_hz = picture.views(filter).next()?.reckoning().tick_hz;
         let loaded = Vec::from_iter(picture.views(filter).map(View::region));
-        let screen = self.hash(&encode(&(query, filter.area, *limit as u64, loaded)));
+        let screen = self.hash(&encode(&(query, filter.area, *limit as u64, &filter.regions)));
         // Screens take their turns at different ticks.
         let offset = u32::from(screen.0[0]) * SAMPLE_S * tick_hz / 256;
         let turn = |seconds: u32| (screen, picture.tick().plus(offset).0 / (seconds * tick_hz));
         let exactly_at =
             stands_still.then(|| Vec::from_iter(picture.views(filter).map(View::tick)));
-        let passed = self.counts.get_with(self.hash(&encode(&(turn(COUNT_S), exactly_at))), || {
+        let counted = self.hash(&encode(&(&loaded, (turn(COUNT_S), exactly_at))));
+        let passed = self.counts.get_with(counted, || {
             let mut passed = 0;
             picture.visit_passing(filter, |_| passed += 1);
             passed
         });
         let size = (passed as f64).log(SAMPLE_GROWTH) as u32;
-        let key = self.hash(&encode(&(turn(SAMPLE_S), size)));
+        // A sample for each region that loads would take the cores that loading needs.
+        let key = self.hash(&encode(&(turn(SAMPLE_S), size, loaded == filter.regions)));
         let take = || Some(((key, rand::random()), Thinning::of(picture, filter, *limit).into()));
         (passed > *limit).then(|| (passed, self.samples.get_with(key, take)))
     }

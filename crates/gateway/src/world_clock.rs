@@ -29,6 +29,15 @@ pub trait WorldClock: Send + Sync {
         regions: &[RegionId],
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Present, Error>>;
+
+    /// See [`Client::confirm_present_of_each`].
+    fn present_of_each(
+        &self,
+        readers: &[Vec<RegionId>],
+        timeout: Duration,
+    ) -> Vec<BoxFuture<'static, Result<Present, Error>>> {
+        readers.iter().map(|regions| self.present(regions, timeout)).collect()
+    }
 }
 
 impl WorldClock for Client {
@@ -42,5 +51,14 @@ impl WorldClock for Client {
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Present, Error>> {
         self.confirm_present(regions, timeout).into_future()
+    }
+
+    fn present_of_each(
+        &self,
+        readers: &[Vec<RegionId>],
+        timeout: Duration,
+    ) -> Vec<BoxFuture<'static, Result<Present, Error>>> {
+        let replies = self.confirm_present_of_each(readers, timeout);
+        replies.into_iter().map(IntoFuture::into_future).collect()
     }
 }

@@ -220,6 +220,10 @@ pub async fn view_changes(
     let known = Known::parse(&params.text("known")?);
     params.finish()?;
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
+    // A page that lost its changes by waiting would need a whole view, and so make all the others wait longer.
+    let mark =
+        |it: &RegionId| gateway.mirror.bookmark(*it, known.as_ref().and_then(|k| k.tick_of(*it)));
+    let bookmarks = Vec::from_iter(filter.regions.iter().map(mark));
     let mut sight = match &gateway.origin {
         Origin::Live(live) => {
             let (present, now) = &*live.frames.next(&filter.regions).await;
@@ -242,6 +246,7 @@ pub async fn view_changes(
     let work = move || {
         let Changes { known, passed, parts } =
             owner.screens.changes(&sight.picture, &screen, known);
+        drop(bookmarks);
         let Rect { min, max } = screen.filter.area;
         let head = json!({
             "tick": sight.picture.tick(),

@@ -61,13 +61,13 @@ struct Shelf {
 
 /// A box in 256ths of the region's sides. It holds its last row and column.
 #[derive(Clone, Copy)]
-struct Cells {
+pub struct Cells {
     min: [u8; 2],
     max: [u8; 2],
 }
 
 impl Cells {
-    fn of(area: Rect, bounds: Rect) -> Self {
+    pub fn of(area: Rect, bounds: Rect) -> Self {
         let share = |at: i32, min: i32, max: i32| {
             ((i64::from(at) - i64::from(min)) * 256 / i64::from(max - min)).clamp(0, 255) as u8
         };
@@ -77,7 +77,7 @@ impl Cells {
     }
 
     /// It does not branch, since each of the four tests alone is a toss-up.
-    fn meets(self, other: Self) -> bool {
+    pub fn meets(self, other: Self) -> bool {
         let along = |n: usize| (self.min[n] <= other.max[n]) & (other.min[n] <= self.max[n]);
         along(0) & along(1)
     }

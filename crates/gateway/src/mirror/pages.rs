@@ -5,18 +5,21 @@ use std::{
     collections::VecDeque,
     ops::{Range, RangeInclusive},
     sync::{
-        Arc, OnceLock,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use baton_client::{Mirror, Verdicts};
-use baton_protocol::{Entity, EntityId, Kinds, Rect, RegionId, Shapes, Tick};
+use baton_client::{Mirror, Reckoning, Verdicts};
+use baton_protocol::{Entity, EntityId, Kinds, Rect, RegionId, Shapes, Tick, prefetch};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::{index::Row, touches::Returning};
+use super::{
+    index::{Cells, Row},
+    touches::Returning,
+};
 use crate::filter::{Class, Filter};
 
 /// A page is kept for at least this long. It covers a reader's wait for a region that is late.
@@ -39,8 +42,16 @@ pub struct Change {
     pub after: Option<(Class, Rect)>,
     /// What it has become.
     pub row: Option<Row>,
+    /// The reaches of `before` and of `row`. With them a reader of a part of the region passes most changes by.
+    reaches: [Option<Cells>; 2],
     /// The tick of its last change before this one, or zero if that is forgotten.
     previous: Tick,
+}
+
+impl Change {
+    pub fn is_near(&self, area: Cells) -> bool {
+        self.reaches.iter().flatten().any(|reach| reach.meets(area))
+    }
 }
 
 /// Things, each under every class that it concerns. Every watch of a region runs through these, so they are
@@ -64,7 +75,8 @@ impl<T: PartialEq> FromIterator<(Class, T)> for ByClass<T> {
     }
 }
 
-/// One tick of a region. While a reader holds it, neither it nor a later one is forgotten.
+/// One tick of a region. While a reader holds it, neither it nor a later one is forgotten. A weak hold is a
+/// [`Bookmark`].
 pub struct Page {
     tick: Tick,
     applied: Instant,
@@ -108,6 +120,12 @@ fn weight_of_change(before: &Shapes, after: &Shapes) -> usize {
     weights.sum()
 }
 
+/// Keeps a tick and all later ones for a reader that is waiting its turn, as far as the [`LEEWAY`] goes. So
+/// however a caller renews one, it cannot have them kept for ever.
+pub struct Bookmark {
+    _page: Weak<Page>,
+}
+
 pub struct Pages {
     /// One for each tick, oldest first. There is always one.
     pages: VecDeque<Arc<Page>>,
@@ -135,14 +153,18 @@ impl Pages {
         id: EntityId,
         before: Option<Row>,
         after: Option<(Row, Rect)>,
+        now: Reckoning,
     ) -> Change {
+        let reach_before = before.as_ref().map(|it| it.reach(Reckoning { tick: it.since, ..now }));
+        let reaches = [reach_before, after.as_ref().map(|(_, reach)| *reach)];
+        let reaches = reaches.map(|reach| Some(Cells::of(reach?, now.bounds)));
         let previous = before.as_ref().map(|row| row.since).or_else(|| self.gone.remove(&id));
         if after.is_none() {
             self.gone.insert(id, self.ticks().end().next());
         }
         let class_and_reach = after.as_ref().map(|(row, reach)| (Class::of(&row.entity), *reach));
         let (row, after) = (after.map(|(row, _)| row), class_and_reach);
-        Change { id, before, after, row, previous: previous.unwrap_or_default() }
+        Change { id, before, after, row, reaches, previous: previous.unwrap_or_default() }
     }
 
     /// Adds the page of the mirror's tick.
@@ -191,6 +213,12 @@ impl Pages {
         Some(page.clone())
     }
 
+    /// At this tick, or else at the newest.
+    pub fn bookmark(&self, tick: Option<Tick>) -> Bookmark {
+        let page = tick.and_then(|tick| self.get(tick)).or(self.pages.back());
+        Bookmark { _page: page.map(Arc::downgrade).unwrap_or_default() }
+    }
+
     /// The pages after the tick `known`, up to `last`. `None` if that of `known` is forgotten.
     pub fn between(&self, known: Tick, last: Tick) -> Option<impl Iterator<Item = &Arc<Page>>> {
         let skipped = known.0.checked_sub(self.oldest.0)? as usize + 1;
@@ -218,12 +246,16 @@ impl Pages {
             let is_excess = self.weight > LEEWAY * most;
             let read_ms = if is_excess { 0 } else { page.read_ms.load(Relaxed) };
             let is_old = || page.applied.elapsed() > PAGE_TIME + Duration::from_millis(read_ms);
-            let may_go = is_excess || (allowance > 0 && self.weight > most);
+            let is_marked = Arc::weak_count(page) > 0;
+            let may_go = is_excess || (allowance > 0 && self.weight > most && !is_marked);
             if optional.contains(&page.tick) && may_go && is_old() {
                 allowance = allowance.saturating_sub(1);
             } else if page.tick >= optional.start {
                 break;
             }
+            // Their rows are about to be dropped, and have long left the processor's caches.
+            let rows = page.changes.iter().flat_map(|it| it.before.iter().chain(&it.row));
+            rows.for_each(|row| prefetch(&*row.entity));
             for Change { id, .. } in page.changes.iter().filter(|it| it.after.is_none()) {
                 if self.gone.get(id) == Some(&page.tick) {
                     self.gone.remove(id);

@@ -113,7 +113,7 @@ impl Sheet {
             Some((row, reach)) => self.index.put(row, reach),
             None => self.index.remove(id),
         };
-        self.pages.change(id, before, after)
+        self.pages.change(id, before, after, self.ledger.mirror.reckoning())
     }
 
     /// See [`Pages::forget`].

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use baton_client::{Frozen, Reckoning, Verdicts};
-use baton_protocol::{Entity, EntityId, Kinds, RegionId, Shapes, Tick, Verdict};
+use baton_protocol::{Entity, EntityId, Kinds, Rect, RegionId, Shapes, Tick, Verdict, prefetch};
 
 use super::{
-    index::Row,
+    index::{Cells, Row},
     pages::{Change, Page},
     sheet::{Ledger, SharedSheet},
 };
@@ -152,6 +152,33 @@ impl View {
         let sheet = self.sheet.read();
         let Some(pages) = sheet.pages.between(known, self.tick()) else { return false };
         pages.flat_map(|page| page.changes(filter)).for_each(visit);
+        true
+    }
+
+    /// Visits each entity of the filter's classes that has changed after the tick `known`, as it was then and
+    /// as it is now. A row that cannot meet either area may be left out, or be another that cannot.
+    /// Returns false instead if some changes are forgotten. The region's feed does not wait for it.
+    pub fn net_changes(
+        &self,
+        known: Tick,
+        filter: &Filter,
+        areas: [Rect; 2],
+        mut visit: impl FnMut(Option<&Row>, Option<&Row>),
+    ) -> bool {
+        let copy = |pages| Vec::from_iter(Iterator::cloned(pages));
+        let Some(pages) = self.sheet.read().pages.between(known, self.tick()).map(copy) else {
+            return false;
+        };
+        let areas = areas.map(|area| Cells::of(area, self.reckoning.bounds));
+        let changes = pages.iter().flat_map(|page| page.changes(filter));
+        let mut near = Vec::from_iter(changes.filter(|it| areas.iter().any(|at| it.is_near(*at))));
+        let rows = near.iter().flat_map(|it| it.before.iter().chain(&it.row));
+        rows.for_each(|row| prefetch(&*row.entity));
+        near.sort_by_key(|change| change.id);
+        for its_own in near.chunk_by(|a, b| a.id == b.id) {
+            let was = its_own[0].before.as_ref().filter(|row| row.since <= known);
+            visit(was, its_own[its_own.len() - 1].row.as_ref());
+        }
         true
     }
 

@@ -14,11 +14,11 @@
 
 use std::collections::BTreeMap;
 
-use baton_protocol::{Entity, EntityId, Motion, Point, Rect, RegionId, Tick};
+use baton_protocol::{EntityId, Motion, Rect, RegionId, Tick};
 use prost::encoding::encode_varint;
 
-use super::tile::{Tile, leg};
-use crate::{api, mirror::Row, seen::Seen};
+use super::tile::{Entry, Tile};
+use crate::seen::Seen;
 
 #[cfg(test)]
 pub mod read;
@@ -30,14 +30,6 @@ enum Form {
     Whole,
     /// It is for this answer alone, and the region may have other parts.
     Loose,
-}
-
-/// A row of the second or the third table.
-struct Entry<'a> {
-    entity: &'a Entity,
-    state: api::State,
-    leg: Motion,
-    origin: Point,
 }
 
 struct Writer<'a> {
@@ -68,8 +60,8 @@ impl<'a> Writer<'a> {
     }
 
     fn legs(&mut self, entries: &mut [Entry]) {
-        entries.sort_by_cached_key(|entry| entry.entity.id);
-        self.ids(entries.iter().map(|entry| entry.entity.id));
+        entries.sort_by_cached_key(|entry| entry.id);
+        self.ids(entries.iter().map(|entry| entry.id));
         let now = i64::from(self.tick.0);
         self.columns(
             entries,
@@ -87,51 +79,24 @@ impl<'a> Writer<'a> {
 
     fn entities(&mut self, entries: &mut [Entry]) {
         self.legs(entries);
-        self.columns(
-            entries,
-            &[
-                &|it| api::Kind::from(it.entity.kind) as i64,
-                &|it| it.entity.agency.0.into(),
-                &|it| it.entity.keeper().0.into(),
-                &|it| it.entity.extras.label.priority as i64,
-                &|it| it.entity.hops.into(),
-                &|it| it.entity.name().map_or(0, |name| name.len() as i64),
-            ],
-        );
-        for name in entries.iter().filter_map(|it| it.entity.name()) {
+        for column in 0..5 {
+            self.numbers(entries.iter().map(|it| it.looks[column].into()));
+        }
+        self.columns(entries, &[&|it| it.name.as_ref().map_or(0, |name| name.len() as i64)]);
+        for name in entries.iter().filter_map(|it| it.name.as_ref()) {
             self.out.extend(name.as_bytes());
         }
     }
 }
 
-/// Whether they differ in nothing that is sent but the leg.
-fn look_alike(a: &Entity, b: &Entity) -> bool {
-    let looks = |it: &Entity| (it.kind, it.agency, it.keeper(), it.extras.label.priority, it.hops);
-    looks(a) == looks(b) && a.name() == b.name()
-}
-
-pub fn write(tile: &Tile) -> Vec<u8> {
-    fn entry<'a>(row: &'a Row, tile: &Tile, was: Option<&Row>) -> Entry<'a> {
-        let (now, entity) = (leg(row, tile.reckoning), &*row.entity);
-        let reached = |was| leg(was, tile.reckoning).position(now.since, tile.reckoning.tick_hz);
-        let (state, origin) = (Seen::state_of(entity, None).0, was.map_or(tile.area.min, reached));
-        Entry { entity, state, leg: now, origin }
-    }
-    let (mut moved, mut new) = (Vec::new(), Vec::new());
-    new.extend(tile.new.iter().map(|row| entry(row, tile, None)));
-    for (row, was) in &tile.changed {
-        match look_alike(&row.entity, &was.entity) {
-            true => moved.push(entry(row, tile, Some(was))),
-            false => new.push(entry(row, tile, None)),
-        }
-    }
-    let (mut out, mut gone) = (Vec::new(), tile.gone.clone());
-    gone.sort_unstable();
+pub fn write(mut tile: Tile) -> Vec<u8> {
+    let mut out = Vec::new();
+    tile.gone.sort_unstable();
     let form = if tile.is_whole { Form::Whole } else { Form::Changes };
     let mut writer = Writer::begin(&mut out, tile.region, tile.reckoning.tick, form, tile.area);
-    writer.ids(gone.into_iter());
-    writer.legs(&mut moved);
-    writer.entities(&mut new);
+    writer.ids(tile.gone.into_iter());
+    writer.legs(&mut tile.moved);
+    writer.entities(&mut tile.new);
     out
 }
 
@@ -143,7 +108,7 @@ pub fn write_loose(all: impl Iterator<Item = Seen>, out: &mut Vec<u8>) {
         let origin = part[0].position;
         let mut entries = Vec::from_iter(part.iter().map(|seen| {
             let leg = Motion { velocity: seen.velocity, ..Motion::still(seen.position, tick) };
-            Entry { entity: &seen.entity, state: seen.state().0, leg, origin }
+            Entry::new(&seen.entity, seen.state().0, leg, origin)
         }));
         let area = Rect { min: origin, max: origin };
         let mut writer = Writer::begin(out, region, tick, Form::Loose, area);

@@ -1,6 +1,6 @@
 //! A page that is sent only changes, while its camera moves and regions stall.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::*;
 use crate::{
@@ -111,6 +111,49 @@ fn a_page_that_has_waited_long_for_a_whole_picture_needs_only_changes_next() {
     panning.filter.regions.pop();
     panning.ask(&screens, &next, 1_000);
     assert_eq!([&early, &viewer, &panning].map(goes_on), [false, true, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_that_waits_its_turn_keeps_its_changes_but_not_for_ever() {
+    let crowd = crowd_of(400, Quotas::LIFTED.motion_bytes_per_s);
+    let history = play_in(crowd, &mut Dice::seed_from_u64(1));
+    // The tick at which the first is forgotten, as a feed would forget it.
+    let forgets_at = async |is_marked: bool| {
+        let sheet = history.sheet(RegionId(0));
+        let _bookmark = is_marked.then(|| sheet.read().pages.bookmark(Some(Tick(0))));
+        for (block, tick) in history.blocks[0].iter().zip(1..) {
+            tokio::time::advance(Duration::from_millis(100)).await;
+            sheet.write().apply(block).unwrap();
+            sheet.write().forget(Tick(0)..Tick::NEVER, 2);
+            if !View::new(sheet.clone(), Tick(tick)).unwrap().recalls(Tick(0)) {
+                return tick;
+            }
+        }
+        panic!("it is kept for ever");
+    };
+    let (unmarked, marked) = (forgets_at(false).await, forgets_at(true).await);
+    assert!(marked > 3 * unmarked, "{marked} against {unmarked}");
+}
+
+#[test]
+fn a_page_is_not_sampled_again_for_each_small_region_that_loads_but_for_the_last() {
+    let populate = |region: RegionId, bounds: Rect| {
+        let still = Entity::still(Kind::Person, AgencyId(0), bounds.min);
+        let entity = |serial| Entity { id: EntityId::new(region, serial), ..still.clone() };
+        (0..if region.0 == 0 { 1_020 } else { 50 }).map(entity).collect()
+    };
+    let fixture = Fixture::with(2, 2, 1, populate, |_| {});
+    let history =
+        History { fixture, blocks: Vec::new(), owners: Vec::new(), refusals: 0, lists: Vec::new() };
+    let (world, screens) = (&history.fixture.world, Screens::new());
+    let (mut viewer, mut drawn_of_the_first) = (Viewer::new(world), Vec::new());
+    for loaded in 1..=4 {
+        let views = (0..loaded).flat_map(|it| View::new(history.sheet(RegionId(it)), Tick(0)));
+        let (drawn, _) = viewer.ask(&screens, &Picture::new(Tick(0), Tick(0), views), 500);
+        assert!(loaded < 4 || drawn.len() == 500);
+        drawn_of_the_first.push(drawn.values().filter(|row| row.0 == 0).count());
+    }
+    assert_eq!(drawn_of_the_first[..3], [500; 3]);
 }
 
 #[test]
