@@ -58,7 +58,7 @@ impl Count {
         let here = here.map(|(kind, point)| dot(bounds, kind, point));
         let dots = here.chain(released.iter().map(|(.., dot)| *dot)).collect();
         let (verdicts, sums) = (verdicts.clone(), Default::default());
-        let (tick, live, closed) = (mirror.tick(), mirror.entities().len(), mirror.closed());
+        let (tick, live, closed) = (mirror.tick(), mirror.unsorted().len(), mirror.closed());
         Self { tick, live, closed, bounds, dots, released, verdicts, sums }
     }
 

@@ -97,16 +97,13 @@ impl Index {
         self.slots.get(&id).map(|slot| &self.shelves[&slot.class].rows[slot.place as usize])
     }
 
-    /// Has the processor fetch these entities and their rows. Each step is taken for all before the next.
+    /// Has the processor fetch these entities' rows. Each step is taken for all before the next.
     pub fn warm(&self, ids: impl Iterator<Item = EntityId>) {
-        let slots = Vec::from_iter(ids.filter_map(|id| self.slots.get(&id)));
-        let rows = Vec::from_iter(slots.into_iter().map(|slot| {
+        for slot in Vec::from_iter(ids.filter_map(|id| self.slots.get(&id))) {
             let (Shelf { rows, boxes }, place) = (&self.shelves[&slot.class], slot.place as usize);
             prefetch(&boxes[place]);
             prefetch(&rows[place]);
-            &rows[place]
-        }));
-        rows.into_iter().for_each(|row| prefetch(&*row.entity));
+        }
     }
 
     /// Returns the row that had its id.

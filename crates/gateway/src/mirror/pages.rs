@@ -189,7 +189,7 @@ impl Pages {
             changes,
             open: OnceLock::new(),
             verdicts: verdicts.clone(),
-            population: mirror.entities().len(),
+            population: mirror.unsorted().len(),
             closed: mirror.closed(),
             shapes: mirror.shapes().clone(),
             shapes_weight: self

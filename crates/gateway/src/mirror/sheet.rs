@@ -7,7 +7,7 @@ use std::{
 };
 
 use baton_client::{Error, Frozen, Mirror, Verdicts, VerifiedBlock, VerifiedCheckpoint};
-use baton_protocol::{EntityId, Event, Rect, RegionId, Status, Tick, World};
+use baton_protocol::{EntityId, Event, Rect, RegionId, Status, Tick, World, prefetch};
 use rustc_hash::FxHashSet;
 
 use super::{
@@ -74,7 +74,7 @@ pub struct Sheet {
 impl Sheet {
     fn new(ledger: Ledger) -> Self {
         let mirror = &ledger.mirror;
-        let mut index = Index::new(mirror.reckoning().bounds, mirror.entities().len());
+        let mut index = Index::new(mirror.reckoning().bounds, mirror.unsorted().len());
         for (row, reach) in mirror.entities().filter_map(|entity| ledger.row(entity.id)) {
             index.put(row, reach);
         }
@@ -104,6 +104,7 @@ impl Sheet {
             Event::Reported(reported) => Some(reported.id),
             _ => None,
         });
+        ids.clone().filter_map(|id| self.ledger.mirror.get(id)).for_each(prefetch);
         self.index.warm(ids);
     }
 

@@ -21,7 +21,7 @@ pub struct Touches {
 
 impl Touches {
     pub fn new(mirror: &Mirror) -> Self {
-        let starts = mirror.entities().map(|entity| (entity.motion.since, entity.id));
+        let starts = mirror.unsorted().map(|entity| (entity.motion.since, entity.id));
         Self { starts: starts.filter(|(since, _)| *since > mirror.tick()).collect() }
     }
 
@@ -99,6 +99,6 @@ fn add_halted(mirror: &Mirror, events: &[Event], ids: &mut Vec<EntityId>) {
     if events.iter().any(|event| matches!(event, Event::Throttled { budget: Budget::Motion, .. })) {
         let has_halted =
             |it: &&Entity| it.status == Status::Free && it.motion.until == mirror.tick();
-        ids.extend(mirror.entities().filter(has_halted).map(|entity| entity.id));
+        ids.extend(mirror.unsorted().filter(has_halted).map(|entity| entity.id));
     }
 }
