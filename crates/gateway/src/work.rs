@@ -1,12 +1,14 @@
 //! Work that takes a thread, and the bounds on how much of it is in hand.
 
-use std::{future::ready, num::NonZero, sync::Arc, thread, time::Duration};
+use std::{future::ready, io, num::NonZero, sync::Arc, thread, time::Duration};
 
 use futures_util::{
     StreamExt,
     stream::{self, BoxStream},
 };
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::{
+    runtime::{Builder, Handle, Runtime},
     sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, watch},
     time::{sleep, timeout},
 };
@@ -23,6 +25,9 @@ const SMALL_BYTES: u64 = 16 << 10;
 pub const GLANCE: Duration = Duration::from_millis(50);
 /// Well under the ten seconds after which Tokio ends an idle thread.
 const THREAD_NUDGE: Duration = Duration::from_secs(4);
+
+/// A thread that is so much nicer gets a third as much of a core that both want.
+const GIVING_WAY: i32 = 5;
 
 /// So much of something, to be shared among the requests in hand.
 pub struct Permits {
@@ -150,6 +155,20 @@ pub async fn blocking_among<T: Send + 'static>(
     .await
 }
 
+/// Threads for work that can wait, which give way to all our others.
+pub fn start_nice_runtime(name: &str) -> io::Result<Runtime> {
+    let nice = getpriority_process(None)? + GIVING_WAY;
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name(name)
+        // On Linux it is the thread's own. If it is refused, the work is only less polite.
+        .on_thread_start(move || _ = setpriority_process(None, nice))
+        .enable_time()
+        .build()?;
+    runtime.spawn(keep_a_thread());
+    Ok(runtime)
+}
+
 /// Keeps a thread for [`blocking`] from ending as idle. Work that comes while no new thread can be
 /// started then waits for that one, and not for ever.
 pub async fn keep_a_thread() {
@@ -161,10 +180,31 @@ pub async fn keep_a_thread() {
 
 /// Runs work on a blocking thread, so that it does not hold up other requests.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+    blocking_on(&Handle::current(), work).await
+}
+
+/// [`blocking`], on a thread of that runtime.
+pub async fn blocking_on<T: Send + 'static>(
+    threads: &Handle,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match threads.spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is ending, and this task with it.
         Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_nice_runtimes_own_threads_give_way() {
+        let niceness = || getpriority_process(None).unwrap();
+        let (before, runtime) = (niceness(), start_nice_runtime("nice").unwrap());
+        let theirs = runtime.block_on(blocking_on(runtime.handle(), niceness));
+        assert_eq!((theirs, niceness()), ((before + GIVING_WAY).min(19), before));
     }
 }

@@ -12,7 +12,7 @@ use axum::{
 use baton_client::Present;
 use baton_protocol::{Phase, Rect, RegionId, Tick, Velocity};
 use serde_json::{Value, json};
-use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+use tokio::{runtime::Handle, sync::OwnedSemaphorePermit, time::Instant};
 
 use super::{JSON, response::to_json};
 use crate::{
@@ -33,7 +33,7 @@ use crate::{
     screens::{Changes, Known},
     seen::Seen,
     vantage::Vantage,
-    work::blocking,
+    work::blocking_on,
     world_clock::{Beat, WorldClock},
 };
 
@@ -161,16 +161,20 @@ pub async fn view(State(gateway): Shared, mut params: Params) -> Result<Response
     filter.spans_at_most(VIEW_REGIONS_MAX)?;
     let sight = Sight::of(&gateway, &filter, &vantage).await?;
     let turn = gateway.whole_drawings.take(1, gateway.timeout).await?;
-    Ok(draw(turn, (BINARY, Encoding::Plain), move || packed(&sight, &filter, limit, by_commander))
-        .await)
+    Ok(draw(&gateway, turn, (BINARY, Encoding::Plain), move || {
+        packed(&sight, &filter, limit, by_commander)
+    })
+    .await)
 }
 
 async fn draw(
+    gateway: &Gateway,
     turn: OwnedSemaphorePermit,
     (content_type, encoding): (&'static str, Encoding),
     work: impl FnOnce() -> Vec<u8> + Send + 'static,
 ) -> Response {
-    let drawing = blocking(move || {
+    let threads = gateway.drawing_threads.get().cloned().unwrap_or_else(Handle::current);
+    let drawing = blocking_on(&threads, move || {
         let _turn = turn;
         Prepared::new(work(), encoding).ending_in("", content_type)
     });
@@ -261,7 +265,7 @@ pub async fn view_changes(
         });
         [format!("{head}\n").into_bytes(), parts].concat()
     };
-    Ok(draw(turn, (BINARY, Encoding::wanted(&headers)), work).await)
+    Ok(draw(&gateway, turn, (BINARY, Encoding::wanted(&headers)), work).await)
 }
 
 pub async fn density(
@@ -297,7 +301,7 @@ pub async fn density(
     let world = gateway.world().clone();
     let work = move || to_json(&Density::of(&world, &filter, grid, headcount)).into_bytes();
     let turn = gateway.densities.take(1, gateway.timeout).await?;
-    Ok(draw(turn, (JSON, Encoding::wanted(&headers)), work).await)
+    Ok(draw(&gateway, turn, (JSON, Encoding::wanted(&headers)), work).await)
 }
 
 fn grid(params: &mut Params, area: Rect) -> Result<Grid> {
