@@ -9,6 +9,7 @@ mod receipt;
 mod recording_client;
 mod share;
 mod track;
+mod writer;
 
 use std::{
     collections::BTreeSet,

@@ -25,6 +25,7 @@ use super::{
     place_file::{Place, PlaceFile},
     receipt,
     track::{Stage, Track},
+    writer::Writer,
 };
 use crate::{connection::agency_with, output::listed};
 
@@ -59,11 +60,20 @@ pub struct Task {
     pub patience: Duration,
 }
 
+/// How far the recording had got at some moment.
+struct Standing {
+    tracks: BTreeMap<RegionId, Track>,
+    awaited: Vec<(RegionId, Tick)>,
+    lacking: BTreeSet<(RegionId, Tick)>,
+    at: Moment,
+    due: Tick,
+}
+
 pub struct RecordingClient {
     session: Session,
     endpoint: Endpoint,
     key_finder: KeyFinder,
-    recorder: Recorder,
+    writer: Writer<Standing>,
     metrics: Metrics,
     place_file: PlaceFile,
     naming: Option<Naming>,
@@ -135,7 +145,7 @@ impl RecordingClient {
             session: Session::new(world.clone(), &[], options)?,
             endpoint: Endpoint::new(world.clone(), key, None)?,
             key_finder: key_finder.clone(),
-            recorder,
+            writer: Writer::new(world.clone(), recorder),
             metrics,
             place_file,
             naming,
@@ -157,7 +167,8 @@ impl RecordingClient {
             until,
             patience,
         };
-        recording_client.save_place()?;
+        let resumed = recording_client.standing();
+        recording_client.save_place(&resumed)?;
         recording_client.session.find_new_keys_with(key_finder);
         regions.into_iter().try_for_each(|region| recording_client.request(region))?;
         Ok(recording_client)
@@ -165,8 +176,7 @@ impl RecordingClient {
 
     /// The first and the last tick that all of our regions have.
     pub fn ticks(&self) -> Option<Span> {
-        let share = |shared: Span, track: &Track| Some(shared.shared_with(track.ticks?));
-        self.tracks.values().try_fold(Span::ALL, share).filter(|shared| shared.ticks() > 0)
+        shared_ticks(&self.tracks)
     }
 
     /// The last tick that any of them has.
@@ -196,10 +206,10 @@ impl RecordingClient {
         if moment >= self.next_survey {
             self.survey()?;
         }
-        if moment >= self.next_sync {
-            self.next_sync = moment + SYNC_EVERY;
-            self.sync()?;
-            self.warn_of_silence(moment);
+        if !self.is_leaving {
+            self.mind_writer(moment)?;
+        } else if self.writer.is_full() {
+            self.write_out()?;
         }
         let key_before = self.endpoint.key();
         self.session.turn(&mut self.endpoint, moment + GLANCE);
@@ -208,7 +218,7 @@ impl RecordingClient {
             && let Some(key) = (self.key_finder)(self.session.world(), agency)
         {
             self.naming.iter_mut().for_each(|it| it.add_key(key.clone()));
-            self.recorder.sign_as(agency, key);
+            self.writer.sign_as(agency, key);
         }
         // A service gets its key only at a start, so it must stop in order to get the new one.
         if self.session.world().edition().former_holder(&self.endpoint.key()).is_none() {
@@ -217,8 +227,7 @@ impl RecordingClient {
             self.failure.get_or_insert(Error::KeyRetired.into());
         }
         self.mind_name()?;
-        self.date_pause(moment)?;
-        self.recorder.append_amendments(self.session.world())?;
+        self.date_pause(moment);
         while let Some(update) = self.session.next_update() {
             self.on_news(update.news)?;
         }
@@ -246,28 +255,63 @@ impl RecordingClient {
         }
     }
 
-    /// Saves what has come, and then tells the council how far that goes.
+    /// What may be claimed once all that has come is on the disk.
+    fn standing(&mut self) -> Standing {
+        Standing {
+            tracks: self.tracks.clone(),
+            awaited: self.checkpoints.awaited().collect(),
+            lacking: self.checkpoints.lacking(),
+            at: now().steady,
+            due: self.session.time(now()).tick,
+        }
+    }
+
+    /// Has the next batch written when it is due. It waits for the disk only if that batch is full.
+    fn mind_writer(&mut self, moment: Moment) -> Result<()> {
+        if self.writer.is_busy() && !self.writer.is_full() {
+            return Ok(());
+        }
+        self.await_sync()?;
+        if moment >= self.next_sync || self.writer.is_full() {
+            self.next_sync = moment + SYNC_EVERY;
+            if moment >= self.next_save {
+                self.note_renewal();
+            }
+            self.begin_sync()?;
+            self.warn_of_silence(moment);
+        }
+        Ok(())
+    }
+
+    fn begin_sync(&mut self) -> Result<()> {
+        let standing = self.standing();
+        self.writer.begin_sync(standing)
+    }
+
+    /// Returns once all that has come is on the disk.
     fn sync(&mut self) -> Result<()> {
-        if now().steady >= self.next_save {
-            self.note_renewal()?;
-        }
-        self.recorder.sync()?;
+        self.await_sync()?;
+        self.begin_sync()?;
+        self.await_sync()
+    }
+
+    /// Tells the council how far the last batch goes, once that is on the disk.
+    fn await_sync(&mut self) -> Result<()> {
+        let Some(synced) = self.writer.wait()? else { return Ok(()) };
+        let Standing { tracks, awaited, at, due, .. } = &synced;
         let saved = &self.place_file.place.ticks;
-        let has_begun = self
-            .tracks
-            .iter()
-            .any(|(it, track)| track.place().is_some() && !saved.contains_key(it));
-        if now().steady >= self.next_save || has_begun {
-            self.save_place()?;
+        let has_begun =
+            tracks.iter().any(|(it, track)| track.place().is_some() && !saved.contains_key(it));
+        if *at >= self.next_save || has_begun {
+            self.save_place(&synced)?;
         }
-        let (due, world) = (self.session.time(now()).tick, self.session.world().clone());
-        let awaited = self.checkpoints.awaited();
-        let progress = |slack| receipt::progress(&self.tracks, awaited, now().steady, due, slack);
+        let progress = |slack| receipt::progress(tracks, awaited.iter().copied(), *at, *due, slack);
         if let Some(naming) = &self.naming {
             naming.confirm(&mut self.session, progress);
         }
 
-        let saved = self.tracks.values().map(|track| track.ticks.map(|it| it.end)).min();
+        let (due, world) = (self.session.time(now()).tick, self.session.world());
+        let saved = tracks.values().map(|track| track.ticks.map(|it| it.end)).min();
         let saved = saved.flatten().unwrap_or(world.first_tick());
         self.metrics.tick.set(saved.0.into());
         self.metrics.lag_seconds.set(f64::from(due.since(saved)) / f64::from(world.tick_hz()));
@@ -276,37 +320,33 @@ impl RecordingClient {
     }
 
     /// The council's newest entry proves to a reader that no earlier change of the clock was left out.
-    fn note_renewal(&mut self) -> Result<()> {
+    fn note_renewal(&mut self) {
         let newest = self.session.clock().certified.clone();
         if let Some(certified) = newest.filter(|it| it.entry.settled() > self.dated) {
             self.dated = certified.entry.settled();
-            self.recorder.append(&Entry::Clock(certified))?;
+            self.writer.append(Entry::Clock(certified));
         }
-        Ok(())
     }
 
     /// A paused world is often switched off along with us, and the council can then no longer be asked to
     /// prove the times of the last ticks.
-    fn date_pause(&mut self, moment: Moment) -> Result<()> {
+    fn date_pause(&mut self, moment: Moment) {
         if moment < self.next_hurry || self.session.time(now()).phase.is_running() {
-            return Ok(());
+            return;
         }
         self.next_hurry = moment + HURRY_EVERY;
-        self.note_renewal()?;
+        self.note_renewal();
         if Some(self.dated) < self.last_tick() {
             self.session.hurry_council(now());
         }
-        Ok(())
     }
 
-    /// Call it only when all that is written has been synced.
-    fn save_place(&mut self) -> Result<()> {
-        let (ticks, place) = (self.ticks(), &mut self.place_file.place);
-        place.began = place.began.or(ticks.map(|it| it.start));
-        place
-            .ticks
-            .extend(self.tracks.iter().filter_map(|(region, it)| Some((*region, it.place()?))));
-        place.lacking = self.checkpoints.lacking();
+    /// Call it only with a standing that has been synced.
+    fn save_place(&mut self, Standing { tracks, lacking, .. }: &Standing) -> Result<()> {
+        let place = &mut self.place_file.place;
+        place.began = place.began.or(shared_ticks(tracks).map(|it| it.start));
+        place.ticks.extend(tracks.iter().filter_map(|(region, it)| Some((*region, it.place()?))));
+        place.lacking.clone_from(lacking);
         self.next_save = now().steady + SAVE_PLACE_EVERY;
         self.place_file.save()
     }
@@ -323,7 +363,7 @@ impl RecordingClient {
     /// Tells the council where we stop, and asks once more for what the servers have proven.
     pub fn take_leave(&mut self, stopping: &AtomicBool) -> Result<()> {
         self.sync()?;
-        (self.next_sync, self.is_leaving) = (Moment::NEVER, true);
+        self.is_leaving = true;
         self.requests.keys().for_each(|ticket| self.session.unsubscribe(*ticket));
         if self.is_over {
             self.await_checkpoints(stopping)?;
@@ -332,7 +372,7 @@ impl RecordingClient {
                 self.checkpoints.retry_failed();
                 self.await_checkpoints(stopping)?;
             }
-            self.recorder.sync()?;
+            self.write_out()?;
             self.give_up_name(stopping)?;
         }
         self.await_entry()?;
@@ -340,7 +380,14 @@ impl RecordingClient {
         while self.surveys_open > 0 {
             self.turn()?;
         }
-        self.note_renewal()
+        self.note_renewal();
+        Ok(())
+    }
+
+    /// Syncs what has come since the last receipt, and signs for no more.
+    fn write_out(&mut self) -> Result<Standing> {
+        self.begin_sync()?;
+        Ok(self.writer.wait()?.expect("a sync has just begun"))
     }
 
     fn give_up_name(&mut self, stopping: &AtomicBool) -> Result<()> {
@@ -387,39 +434,38 @@ impl RecordingClient {
         Ok(())
     }
 
+    /// Call it after [`Self::take_leave`].
     pub fn finish(mut self) -> Result<Place> {
-        self.recorder.sync()?;
-        self.save_place()?;
-        self.recorder.finish()?;
+        let synced = self.write_out()?;
+        self.save_place(&synced)?;
+        self.writer.finish()?;
         self.failure.map_or(Ok(self.place_file.place), Err).context("the recording ends here")
     }
 
     fn on_news(&mut self, news: News) -> Result<()> {
         match news {
             News::Checkpoint(ticket, _) | News::Block(ticket, _) | News::Failed(ticket, _)
-                if self.is_leaving && self.requests.contains_key(&ticket) =>
-            {
-                Ok(())
-            }
-            News::Checkpoint(ticket, checkpoint) => self.on_checkpoint(ticket, &checkpoint),
+                if self.is_leaving && self.requests.contains_key(&ticket) => {}
+            News::Checkpoint(ticket, checkpoint) => self.on_checkpoint(ticket, &checkpoint)?,
             News::Block(_, block) => self.on_block(&block),
-            News::Failed(ticket, error) => self.on_failure(ticket, error),
+            News::Failed(ticket, error) => self.on_failure(ticket, error)?,
             News::Status(_, reports) => {
                 self.surveys_open -= 1;
                 self.note_offers(&reports);
                 let reports = reports.into_iter().filter_map(|(_, report)| report);
-                let mut convictions = reports.flat_map(|report| report.convictions);
-                convictions.try_for_each(|proven| self.on_evidence(proven.evidence, proven.servers))
+                let convictions = reports.flat_map(|report| report.convictions);
+                convictions.for_each(|proven| self.on_evidence(proven.evidence, proven.servers));
             }
-            News::Schedule(entry) => Ok(self.recorder.append(&Entry::Clock(entry))?),
+            News::Schedule(entry) => self.writer.append(Entry::Clock(entry)),
             News::Fork(evidence) => {
                 match evidence.verify(&mut Verifier::new(self.session.world().clone())) {
-                    Err(ProofError::Retired) => Ok(()),
+                    Err(ProofError::Retired) => {}
                     servers => self.on_evidence(evidence, servers?),
                 }
             }
-            _ => Ok(()),
+            _ => {}
         }
+        Ok(())
     }
 
     fn track(&mut self, region: RegionId) -> &mut Track {
@@ -454,14 +500,15 @@ impl RecordingClient {
             let download = if asked.1 == tick { Download::Came } else { Download::NotKept };
             self.checkpoints.on_done(asked, download);
             self.metrics.checkpoints.inc();
-            return Ok(self.recorder.append(&entry)?);
+            self.writer.append(entry);
+            return Ok(());
         }
         self.requests.remove(&ticket);
         self.track(region).on_checkpoint(tick, entry);
         self.request(region)
     }
 
-    fn on_block(&mut self, block: &VerifiedBlock) -> Result<()> {
+    fn on_block(&mut self, block: &VerifiedBlock) {
         let Header { region, first_tick, checkpoint, .. } = **block.header();
         if matches!(self.track(region).stage, Stage::Holding(_, None)) {
             tracing::warn!(
@@ -477,13 +524,12 @@ impl RecordingClient {
                 tracing::warn!(%region, %after, before = %first_tick, "the servers have dropped ticks");
                 self.metrics.gaps.inc();
             }
-            self.recorder.append(&entry)?;
+            self.writer.append(entry);
         }
         let minute_ticks = minute_ticks(self.session.world());
         if self.track(region).wants(checkpoint, minute_ticks) {
             self.checkpoints.push(region, checkpoint.tick, minute_ticks);
         }
-        Ok(())
     }
 
     fn on_failure(&mut self, ticket: Ticket, error: Error) -> Result<()> {
@@ -532,11 +578,10 @@ impl RecordingClient {
         }
     }
 
-    fn on_evidence(&mut self, evidence: Evidence, servers: Vec<ServerId>) -> Result<()> {
+    fn on_evidence(&mut self, evidence: Evidence, servers: Vec<ServerId>) {
         if self.offences.insert((evidence.region(), evidence.name(), servers)) {
-            self.recorder.append(&Entry::Evidence(evidence))?;
+            self.writer.append(Entry::Evidence(evidence));
         }
-        Ok(())
     }
 
     fn warn_of_silence(&mut self, moment: Moment) {
@@ -555,6 +600,11 @@ impl RecordingClient {
             tracing::warn!(regions = listed(silent), "still waiting for ticks");
         }
     }
+}
+
+fn shared_ticks(tracks: &BTreeMap<RegionId, Track>) -> Option<Span> {
+    let share = |shared: Span, track: &Track| Some(shared.shared_with(track.ticks?));
+    tracks.values().try_fold(Span::ALL, share).filter(|shared| shared.ticks() > 0)
 }
 
 fn minute_ticks(world: &World) -> u32 {

@@ -10,6 +10,7 @@ const HALTED_AFTER: Duration = Duration::from_secs(5);
 /// For this long the servers' word of how far they are counts as new.
 const OFFER_LASTS: Duration = Duration::from_secs(10);
 
+#[derive(Clone)]
 pub struct Track {
     /// The first and the last tick that are written, whatever gaps lie between.
     pub ticks: Option<Span>,
@@ -36,6 +37,7 @@ pub struct Track {
     replay_bytes: u64,
 }
 
+#[derive(Clone)]
 pub enum Stage {
     /// It needs a checkpoint to begin from.
     Seeking,
