@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_protocol::*;
 
 use crate::tuning::{
-    DEFAULT_PLACES_MAX, DEFAULT_UNRESOLVED_MAX, DEFAULT_UNTAKEN_BYTES_MAX,
+    DEFAULT_DOWNLOADS_MAX, DEFAULT_PLACES_MAX, DEFAULT_UNRESOLVED_MAX, DEFAULT_UNTAKEN_BYTES_MAX,
     DEFAULT_VALIDITY_SECONDS, DEFAULT_VALIDITY_TICKS, DEFAULT_VISITS_MAX,
 };
 
@@ -33,6 +33,8 @@ pub struct Options {
     /// In a world with more regions than this, a key's home is read only until it has answered, and so many
     /// homes at a time. So are the regions of reported entities, once twice as many are being read.
     pub visits_max: usize,
+    /// The most checkpoints that are downloaded at once. Each comes at 1 or 2 MB/s, unless it is long.
+    pub downloads_max: usize,
     // Preferring near or trusted servers can keep a client's reading off the links between
     // agencies. That gain was not measured. There are none by default because only the caller knows
     // which are near, and without any the clients spread over all the replicas. Name them if the
@@ -82,6 +84,7 @@ impl Options {
             untaken_bytes_max: DEFAULT_UNTAKEN_BYTES_MAX,
             places_max: DEFAULT_PLACES_MAX,
             visits_max: DEFAULT_VISITS_MAX,
+            downloads_max: DEFAULT_DOWNLOADS_MAX,
             prefer: Vec::new(),
             whole_receipts: false,
             writes_ahead: false,

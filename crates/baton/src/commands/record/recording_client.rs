@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use baton_audit::{Entry, Recorder, Span, Spans};
+use baton_audit::{Crews, Entry, Recorder, Span, Spans};
 use baton_client::{
     Error, GroupReport, KeyFinder, News, Options, Report, Session, Ticket, VerifiedBlock,
     VerifiedCheckpoint,
@@ -133,14 +133,15 @@ impl RecordingClient {
                 "the newest parts have left the folder, so their ticks are recorded again"
             );
         }
-        let mut checkpoints = CheckpointQueue::default();
+        let mut checkpoints = CheckpointQueue::new(Crews::of(&world), regions.len());
         for (region, tick) in place_file.place.lacking.iter().filter(|it| regions.contains(&it.0)) {
             checkpoints.push(*region, *tick, minute_ticks(&world));
         }
         recorder.sign_as(agency_with(&world, key)?, key.clone());
         metrics.regions.set(regions.len() as f64);
-        let options =
-            Options { tries_every_server: true, ..Options::new(ClientId(rand::random())) };
+        let usual = Options::new(ClientId(rand::random()));
+        let downloads_max = usual.downloads_max.max(checkpoints.under_way_max());
+        let options = Options { tries_every_server: true, downloads_max, ..usual };
         let mut recording_client = Self {
             session: Session::new(world.clone(), &[], options)?,
             endpoint: Endpoint::new(world.clone(), key, None)?,
@@ -231,8 +232,8 @@ impl RecordingClient {
         while let Some(update) = self.session.next_update() {
             self.on_news(update.news)?;
         }
-        let is_any_seeking = self.tracks.values().any(Track::is_seeking);
-        while let Some((region, tick)) = self.checkpoints.pop(is_any_seeking) {
+        let seeking = self.tracks.values().filter(|it| it.is_seeking()).count();
+        while let Some((region, tick)) = self.checkpoints.pop(seeking) {
             let ticket = self.session.checkpoint(now(), region, tick, LATER_CHECKPOINT_TIME)?;
             self.downloads.insert(ticket, (region, tick));
         }
