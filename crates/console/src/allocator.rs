@@ -15,7 +15,8 @@ pub(crate) fn start() {
     keep_long_buffers(false);
 }
 
-/// A server keeps its long buffers while a crowd crosses. They would otherwise be new pages in every tick.
+/// A server keeps its long buffers while a crowd crosses, and a recorder always. They would otherwise be new
+/// pages each time.
 pub fn keep_long_buffers(are_kept: bool) {
     let long_kib = if are_kept { LONG_IN_A_CROWD_KIB } else { LONG_KIB };
     option_set(mi_option_arena_purge_immediate_size, long_kib.into());

@@ -16,11 +16,15 @@
 
 use std::{
     array,
+    cell::RefCell,
     io::{self, Write},
     ops::Range,
 };
 
-const LEVEL: i32 = 3;
+use zstd::zstd_safe::{CCtx, CParameter, ResetDirective};
+
+/// Level 3 makes recordings only 1% smaller, since most columns are noise or all alike.
+const LEVEL: i32 = 1;
 /// So a small file cannot ask for much memory.
 const EXPANSION_MAX: usize = 256;
 /// A column of this many bytes gets a Zstandard block, and so a Huffman code, of its own.
@@ -28,8 +32,21 @@ const OWN_CODE_BYTES: usize = 200;
 const WIDTHS: usize = 256;
 const NUMBER_BYTES: usize = size_of::<u64>();
 
+thread_local! {
+    /// A new one would be megabytes of fresh pages, and a fault for each.
+    static CONTEXT: RefCell<CCtx<'static>> = RefCell::default();
+}
+
 /// `rows` are ranges of `bytes`, in order. Any ranges give the same bytes back.
 pub fn compress(bytes: &[u8], rows: &[Range<usize>]) -> io::Result<Vec<u8>> {
+    CONTEXT.with_borrow_mut(|context| compress_with(context, bytes, rows))
+}
+
+fn compress_with(
+    context: &mut CCtx<'static>,
+    bytes: &[u8],
+    rows: &[Range<usize>],
+) -> io::Result<Vec<u8>> {
     let (mut widths, mut others, mut done) = (Vec::new(), Vec::new(), 0);
     let mut tables: [Vec<u8>; WIDTHS] = array::from_fn(|_| Vec::new());
     let rows = rows.iter().filter(|row| (1..WIDTHS).contains(&row.len()));
@@ -45,7 +62,11 @@ pub fn compress(bytes: &[u8], rows: &[Range<usize>]) -> io::Result<Vec<u8>> {
     }
     let size =
         NUMBER_BYTES + [&widths, &others].into_iter().chain(&tables).map(Vec::len).sum::<usize>();
-    let mut encoder = zstd::Encoder::new(number(size).to_vec(), LEVEL)?;
+    // The last frame may have failed halfway.
+    let reset = context.reset(ResetDirective::SessionOnly);
+    reset.map_err(|code| io::Error::other(zstd::zstd_safe::get_error_name(code)))?;
+    let mut encoder = zstd::Encoder::with_context(number(size).to_vec(), context);
+    encoder.set_parameter(CParameter::CompressionLevel(LEVEL))?;
     encoder.set_pledged_src_size(Some(size as u64))?;
     encoder.write_all(&number(widths.len()))?;
     encoder.write_all(&widths)?;

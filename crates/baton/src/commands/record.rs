@@ -108,6 +108,7 @@ impl RecordCommand {
             _ => world.region_ids().collect(),
         };
         let stopping = stop::flag()?;
+        baton_console::keep_long_buffers(true);
 
         let folder = WorldFolder::new(&self.folder);
         let is_new = !folder.world_file().exists();
