@@ -11,10 +11,11 @@ use baton_setup::WorldFolder;
 use serde_json::json;
 
 use crate::{
+    amendments::signed,
     exercise::await_recorded,
     servers::Servers,
     shell::{eventually, list},
-    world::{proven_by, with_world},
+    world::{all_voting, proven_by, step, with_waiting_world, with_world},
 };
 
 #[test]
@@ -224,4 +225,22 @@ fn an_export_gives_a_borrowers_command_to_the_borrower() {
     let values = ["tick", "agency", "commander"].map(|column| &row["properties"][column]);
     assert_eq!(values, [tick, &"agency-0".into(), &"agency-1".into()]);
     assert!(shell.ok(&format!("custody {engine} kept")).contains("commanded by agency-1"));
+}
+
+#[test]
+fn a_recorder_that_reads_in_lanes_has_every_region_across_a_new_key_and_a_stop() {
+    let shell = with_waiting_world("--grid 16x8 --population 300 --outage 3600");
+    let _up = shell.up(".");
+    let recorder = shell.start("record kept");
+    all_voting(&shell);
+    let first = step(&shell, 5);
+    await_recorded(&shell, "kept", first - 1);
+    shell.ok(&format!("amend submit {}", signed(&shell, "rekey agency-0", &[0, 1, 2])));
+    await_recorded(&shell, "kept", step(&shell, 5) - 1);
+    assert!(recorder.end("TERM").success());
+    let last = step(&shell, 45);
+    shell.ok(&format!("record kept --until {last}"));
+    let findings = shell.json("audit kept");
+    assert_eq!((&findings["entities"], &findings["gaps"]), (&json!(300), &json!([])));
+    assert_eq!(findings["ticks_checked"], last);
 }

@@ -9,9 +9,12 @@
 //! it tells that session of the amendments, the closed rosters and the ticks that it has seen.
 //! It also compares their commits now and then, since each may have been shown another side of a fork.
 
-use std::sync::{
-    Arc, Mutex,
-    atomic::{AtomicU32, AtomicU64, Ordering::SeqCst},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU32, AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use baton_protocol::*;
@@ -30,7 +33,7 @@ use crate::{
 pub(super) struct Lanes {
     pub all: Vec<Client>,
     /// By region, its place in `all`.
-    places: Vec<usize>,
+    places: BTreeMap<RegionId, usize>,
 }
 
 impl Lanes {
@@ -45,24 +48,25 @@ impl Lanes {
             Client::start(world, key, &[], Options { lanes: 0, ..options.clone() }, Some(tie))
         };
         let all = (0..count).map(start).collect::<Result<_, _>>()?;
-        Ok(Self { all, places: share_out(&main.world, count) })
+        Ok(Self { all, places: share_out(&main.world, main.world.region_ids(), count) })
     }
 
     pub fn of(&self, region: RegionId) -> Option<&Client> {
-        self.all.get(*self.places.get(region.index())?)
+        self.all.get(*self.places.get(&region)?)
     }
 }
 
-/// Each lane gets as many regions. Siblings stay together as far as they can, since one certificate
+/// Gives each region a lane, and each lane as many. Siblings stay together as far as they can, since one certificate
 /// covers their blocks.
-fn share_out(world: &World, lanes: usize) -> Vec<usize> {
-    let mut regions = Vec::from_iter(world.region_ids());
+pub fn share_out(
+    world: &World,
+    regions: impl Iterator<Item = RegionId>,
+    lanes: usize,
+) -> BTreeMap<RegionId, usize> {
+    let mut regions = Vec::from_iter(regions);
     regions.sort_by_key(|region| world.edition().siblings(*region).first());
-    let mut places = vec![0; regions.len()];
-    for (rank, region) in regions.iter().enumerate() {
-        places[region.index()] = rank * lanes / regions.len();
-    }
-    places
+    let place = |(rank, region): (usize, &RegionId)| (*region, rank * lanes / regions.len());
+    regions.iter().enumerate().map(place).collect()
 }
 
 /// What changes too often to take the main session's lock for it.

@@ -7,12 +7,12 @@ use crate::News;
 
 impl Session {
     /// Rises whenever it learns of an amendment, or that a roster is closed.
-    pub(crate) fn rosters_learnt(&self) -> u64 {
+    pub fn rosters_learnt(&self) -> u64 {
         self.world.edition().id().index() as u64 + self.servers.peek_verifier().closings_seen()
     }
 
     /// Takes over the amendments and the closings that the other has verified.
-    pub(crate) fn learn_from(&mut self, other: &Self) {
+    pub fn learn_from(&mut self, other: &Self) {
         let known = self.world.edition().id();
         for enacted in other.world.amendments_after(known) {
             if let Err(error) = self.servers.learn(enacted.clone()) {

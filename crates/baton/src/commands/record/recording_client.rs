@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use baton_audit::{Crews, Entry, Recorder, Span, Spans};
 use baton_client::{
-    Error, GroupReport, KeyFinder, News, Options, Report, Session, Ticket, VerifiedBlock,
+    Error, GroupReport, KeyFinder, News, Options, Report, Session, VerifiedBlock,
     VerifiedCheckpoint,
 };
 use baton_protocol::*;
@@ -20,6 +20,7 @@ use baton_transport::{Endpoint, now};
 
 use super::{
     checkpoint_queue::{CheckpointQueue, Download},
+    lanes::{LaneTicket, Lanes},
     metrics::Metrics,
     naming::Naming,
     place_file::{Place, PlaceFile},
@@ -72,6 +73,7 @@ struct Standing {
 pub struct RecordingClient {
     session: Session,
     endpoint: Endpoint,
+    lanes: Lanes,
     key_finder: KeyFinder,
     writer: Writer<Standing>,
     metrics: Metrics,
@@ -80,9 +82,9 @@ pub struct RecordingClient {
     tracks: BTreeMap<RegionId, Track>,
     /// The subscriptions, and the searches for a checkpoint to begin from. Any other checkpoint is only
     /// wanted along the way.
-    requests: BTreeMap<Ticket, RegionId>,
+    requests: BTreeMap<LaneTicket, RegionId>,
     checkpoints: CheckpointQueue,
-    downloads: BTreeMap<Ticket, (RegionId, Tick)>,
+    downloads: BTreeMap<LaneTicket, (RegionId, Tick)>,
     /// The offences that are recorded. Every server repeats its evidence, and one proof of each is
     /// enough.
     offences: BTreeSet<(RegionId, &'static str, Vec<ServerId>)>,
@@ -143,6 +145,7 @@ impl RecordingClient {
         let downloads_max = usual.downloads_max.max(checkpoints.under_way_max());
         let options = Options { tries_every_server: true, downloads_max, ..usual };
         let mut recording_client = Self {
+            lanes: Lanes::new(&world, (key, &key_finder), &regions, &options)?,
             session: Session::new(world.clone(), &[], options)?,
             endpoint: Endpoint::new(world.clone(), key, None)?,
             key_finder: key_finder.clone(),
@@ -213,7 +216,7 @@ impl RecordingClient {
             self.write_out()?;
         }
         let key_before = self.endpoint.key();
-        self.session.turn(&mut self.endpoint, moment + GLANCE);
+        let news = self.lanes.turn((&mut self.session, &mut self.endpoint), now().steady + GLANCE);
         if let (Party::Agency(agency), true) =
             (self.endpoint.me(), self.endpoint.key() != key_before)
             && let Some(key) = (self.key_finder)(self.session.world(), agency)
@@ -229,13 +232,12 @@ impl RecordingClient {
         }
         self.mind_name()?;
         self.date_pause(moment);
-        while let Some(update) = self.session.next_update() {
-            self.on_news(update.news)?;
-        }
+        news.into_iter().try_for_each(|(lane, news)| self.on_news(lane, news))?;
         let seeking = self.tracks.values().filter(|it| it.is_seeking()).count();
         while let Some((region, tick)) = self.checkpoints.pop(seeking) {
-            let ticket = self.session.checkpoint(now(), region, tick, LATER_CHECKPOINT_TIME)?;
-            self.downloads.insert(ticket, (region, tick));
+            let (lane, session) = self.lanes.reader_of(region, &mut self.session);
+            let ticket = session.checkpoint(now(), region, tick, LATER_CHECKPOINT_TIME)?;
+            self.downloads.insert((lane, ticket), (region, tick));
         }
         Ok(())
     }
@@ -365,7 +367,9 @@ impl RecordingClient {
     pub fn take_leave(&mut self, stopping: &AtomicBool) -> Result<()> {
         self.sync()?;
         self.is_leaving = true;
-        self.requests.keys().for_each(|ticket| self.session.unsubscribe(*ticket));
+        for ((_, ticket), region) in &self.requests {
+            self.lanes.reader_of(*region, &mut self.session).1.unsubscribe(*ticket);
+        }
         if self.is_over {
             self.await_checkpoints(stopping)?;
             // One that we asked for at once may not have been written yet.
@@ -443,13 +447,15 @@ impl RecordingClient {
         self.failure.map_or(Ok(self.place_file.place), Err).context("the recording ends here")
     }
 
-    fn on_news(&mut self, news: News) -> Result<()> {
+    fn on_news(&mut self, lane: Option<usize>, news: News) -> Result<()> {
         match news {
             News::Checkpoint(ticket, _) | News::Block(ticket, _) | News::Failed(ticket, _)
-                if self.is_leaving && self.requests.contains_key(&ticket) => {}
-            News::Checkpoint(ticket, checkpoint) => self.on_checkpoint(ticket, &checkpoint)?,
+                if self.is_leaving && self.requests.contains_key(&(lane, ticket)) => {}
+            News::Checkpoint(ticket, checkpoint) => {
+                self.on_checkpoint((lane, ticket), &checkpoint)?
+            }
             News::Block(_, block) => self.on_block(&block),
-            News::Failed(ticket, error) => self.on_failure(ticket, error)?,
+            News::Failed(ticket, error) => self.on_failure((lane, ticket), error)?,
             News::Status(_, reports) => {
                 self.surveys_open -= 1;
                 self.note_offers(&reports);
@@ -476,21 +482,20 @@ impl RecordingClient {
     /// Asks for what the region's track needs next.
     fn request(&mut self, region: RegionId) -> Result<()> {
         let track = &self.tracks[&region];
+        let (lane, session) = self.lanes.reader_of(region, &mut self.session);
         let ticket = match track.stage {
-            Stage::Seeking => {
-                self.session.checkpoint(now(), region, track.at_most, CHECKPOINT_TIME)
-            }
+            Stage::Seeking => session.checkpoint(now(), region, track.at_most, CHECKPOINT_TIME),
             Stage::Rescuing { .. } => {
-                self.session.checkpoint_from_any_server(now(), region, track.at_most, RESCUE_TIME)
+                session.checkpoint_from_any_server(now(), region, track.at_most, RESCUE_TIME)
             }
             Stage::Archived => return Ok(()),
-            _ => self.session.subscribe(region, track.reached().map(Tick::next)),
+            _ => session.subscribe(region, track.reached().map(Tick::next)),
         };
-        self.requests.insert(ticket?, region);
+        self.requests.insert((lane, ticket?), region);
         Ok(())
     }
 
-    fn on_checkpoint(&mut self, ticket: Ticket, checkpoint: &VerifiedCheckpoint) -> Result<()> {
+    fn on_checkpoint(&mut self, ticket: LaneTicket, checkpoint: &VerifiedCheckpoint) -> Result<()> {
         let (region, tick) = (checkpoint.region, checkpoint.id().tick);
         let bytes = checkpoint.bytes().to_vec().into();
         let entry = match checkpoint.proof().filter(|_| checkpoint.id().height > Height(0)) {
@@ -533,7 +538,7 @@ impl RecordingClient {
         }
     }
 
-    fn on_failure(&mut self, ticket: Ticket, error: Error) -> Result<()> {
+    fn on_failure(&mut self, ticket: LaneTicket, error: Error) -> Result<()> {
         let Some(region) = self.requests.remove(&ticket) else {
             let download = match error {
                 Error::Trimmed { .. } => Download::NotKept,
