@@ -15,7 +15,7 @@ A judge that was late had been meant to leave the rest with its drivers. It did,
 
 | change | gain by itself |
 | --- | --- |
-| A driver packs what it has every 20 ms, and the judge takes those dispatches in order of time, to within 250 ms | Not measured at full size |
+| A driver packs what it has every 20 ms, and the judge takes those dispatches in order of time, to within 250 ms | Not measured by itself, nor at full size. See below |
 | Dispatches are compressed by zstd, at level 1 | 2.4 times fewer bytes, in a run whose servers were starved. The judge spends about 2% of its time on that |
 | Each driver's newest ticks come on a second connection, which never waits | A late judge used to ask for its last snapshot at a tick that servers might have dropped, and to take a seat for healed by ticks that were minutes old |
 | The audit's backlog is 256 entries a region, which is a quarter of what it was at full size. It comes in parcels | Not measured by itself |
@@ -27,8 +27,19 @@ A judge that was late had been meant to leave the rest with its drivers. It did,
 On eight cores of a machine whose other cores were overloaded, 40 s of it took the old judge 0.28 cores, and the new one 0.35, or 0.28 with huge pages. That is one run of each, and about 500,000 events for each second of a core.
 So on eight cores it still finishes minutes late. Its profile is flat: the entities' fingerprints are 13%, the allocator 8%, and the ledger of reports 6%.
 
+**Being late no longer makes it grow.** These are single runs of 90 s at that size, on the overloaded machine. The slowed judges were held to half of the time that they need, and the servers of those runs were starved too.
+
+| | the judge's MB at 10 s | at 90 s | all drivers' MB at 90 s |
+| --- | --- | --- | --- |
+| the old judge, on time | 304 | 477 | 635 |
+| the old judge, slowed | 328 | 750 | 1,387 |
+| the new one, slowed until it was 35 s behind | 456 | 595 | 789 |
+
+The old judge's backlog did not depend on the world's size, so some of its growth here is only that. On time, the new judge grew by 1.4 MB a second and the old by 1.65, which is 10 and 12 bytes an event.
+The new one starts about 100 MB higher, with its huge pages and kept buffers. How much of that grows with the world is not known.
+
 **What it must still keep** at full size, by the sizes of its records: 9 GB from the start, 4.7 GB of summaries of the last 245 s, 13 MB a second for exact percentiles, and 0.6 GB for the order of commands.
-That is about 19 GB after five minutes. While any region is stalled or any observer is late, it grows by another 0.15 GB a second.
+That is about 19 GB after five minutes, and the growth above, times 32, gives 23. While any region is stalled or any observer is late, it grows by another 0.15 GB a second.
 
 ## What was not built
 
