@@ -15,6 +15,10 @@ Seed 10000003000940000672 is one more. That agency has the same budget, and abou
 It can get worse. With the luck of `40fff6de`, seed 3000085008001 had 107 of that agency's commands answered in 500 ticks after the healing, and 2 or 3 towards the end. Some 160 expired, one of them with no answer in the 15 s before, which the audit does not excuse.
 That failed `seeds_that_once_failed_pass`. Take 13 of 32 fails the same way at `c9ae4b2d`, so no change since has caused it. With [M1100](M1100-a-start-missed-a-rotten-checkpoint.md)'s fix the seed has that luck again, and fails. The slowing was not traced.
 
+Seed 10000003000000183009 once left six commands unanswered. It no longer does in 91 takes, but the slowest needs 63 s, and shows the slowing. The agency's budget is used up throughout.
+The first 15 s give 249 final answers and 17 `Missed`, and the fourth give 37 and 104. Of those 104, 95 are for two riders whose vehicles a border refuses every 25 ticks, which is [G1001](G1001-a-refused-rider-is-missed.md).
+A list holds about two commands by then, and the budget takes about eight ticks to pay for each. So that wait stands in for the long round trip of G1001.
+
 **Fix.** [O31](O31-a-late-client-never-catches-a-circling-entity.md)'s narrows it. The second seed passed 18 takes of 18, and the first failed one of four. In one take of the second, 217 copies were `OutOfOrder` behind one that had missed, and 109 `Missed`.
 
 **Tests.** `a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs` is expected to fail.

@@ -4,6 +4,7 @@
 use baton_protocol::{Obstacle, RegionId, Tick};
 
 use super::{
+    lap::Lap,
     places::{Basis, Place},
     queue::Route,
 };
@@ -42,6 +43,7 @@ pub(super) struct Pursuit {
     refusal: Option<Route>,
     /// The last such guess that has proved wrong, unless the entity has come that way since.
     disproved: Option<Route>,
+    lap: Lap,
     /// Whether a block has shown its last release, so that we know when that was.
     is_release_dated: bool,
     /// The newest tick in which the queue got somewhere, or was only waiting for its agency's quotas.
@@ -75,6 +77,7 @@ impl Pursuit {
             escapes: 0,
             refusal,
             disproved: None,
+            lap: Lap::default(),
             is_release_dated: false,
             progress,
         }
@@ -115,8 +118,11 @@ impl Pursuit {
 
     /// Whether copies that wait by this route still have a prospect.
     pub fn may_come_by(&self, route: Route, played: Tick) -> bool {
-        let is_its_way =
-            self.refusal.map_or(self.disproved != Some(route), |way_back| way_back == route);
+        let is_off_lap = route.region != self.place.region && self.lap.leaves_out(route.region);
+        let is_its_way = match self.refusal {
+            Some(way_back) => way_back == route,
+            None => self.disproved != Some(route) && !is_off_lap,
+        };
         self.is_chasing(played) && is_its_way
     }
 
@@ -337,6 +343,7 @@ impl Pursuit {
             self.forget_refusal();
         }
         self.disproved.take_if(|route| *route == way_in);
+        self.lap.note(way_in);
         self.move_to(place);
     }
 

@@ -12,11 +12,17 @@ use crate::{
 
 /// The truck drives laps round the corner, `reach_mm` from each border.
 fn circling(reach_mm: i32, commands_max: u32) -> Bench {
+    driving(LAP.into_iter().cycle(), reach_mm, commands_max)
+}
+
+/// The sides of the corner, in the order of a lap. The truck begins on the last.
+const LAP: [(i32, i32); 4] = [(1, -1), (1, 1), (-1, 1), (-1, -1)];
+
+fn driving(sides: impl Iterator<Item = (i32, i32)>, reach_mm: i32, commands_max: u32) -> Bench {
     let beside = |(x, y)| Point { x: 100_000 + x * reach_mm, y: 100_000 + y * reach_mm };
-    let lap = [(1, -1), (1, 1), (-1, 1), (-1, -1)].map(beside);
-    let route = Vec::from_iter(lap.into_iter().cycle().take(WAYPOINTS_MAX));
+    let route = Vec::from_iter(sides.map(beside).take(WAYPOINTS_MAX));
     let truck = vehicle(0, 10, Plan::Route(route.into()));
-    let truck = Entity { motion: Motion { from: lap[3], ..truck.motion }, ..truck };
+    let truck = Entity { motion: Motion { from: beside(LAP[3]), ..truck.motion }, ..truck };
     let populate = |region, _| Vec::from_iter((region == WEST).then(|| truck.clone()));
     Bench::new(Fixture::with(2, 2, 1, populate, |charter| {
         charter.agencies[0].quotas.commands_max = commands_max;
@@ -112,6 +118,25 @@ fn a_command_catches_an_entity_that_circles_as_slowly_as_its_copies_travel() {
         bench.run_ticks(400);
         let unresolved = bench.ask(|session, _| session.unresolved());
         assert_eq!(unresolved, 0, "no answer, with an uplink of {uplink_ms} ms");
+        bench.assert_applied(&[id]);
+    }
+}
+
+/// After three laps the truck only shuttles between two regions. If a wait in one of the others ran
+/// its course, a command would take up to 118 ticks.
+#[test]
+fn a_wait_is_called_off_once_its_entity_has_made_a_lap_elsewhere() {
+    for sent_at in 20..60 {
+        let sides = LAP.into_iter().cycle().take(13).chain([LAP[1], LAP[2]].into_iter().cycle());
+        let mut bench = driving(sides, 1_250, 1_000);
+        bench.uplink_ms = 300;
+        bench.run_ticks(sent_at);
+        let id = bench.send(set(TRUCK)).id;
+        let is_answered = |_| {
+            bench.run_ticks(1);
+            bench.ask(|session, _| session.unresolved()) == 0
+        };
+        assert!((0..COMMANDS_LIFETIME_TICKS).any(is_answered), "sent at tick {sent_at}");
         bench.assert_applied(&[id]);
     }
 }
