@@ -68,6 +68,30 @@ The first figure with the excuse is from a build with huge pages. The last colum
 So the excuse costs nothing in `brownout`, perhaps a little in `field-siege`, and [overfills the links of `overrun`](bugs/L1933-late-machines-overfill-a-full-link.md). The siege's 317 came of one second with a p99 of 1,304, under `hoard`, which was not traced.
 `baton status` still says `FULL LINK` in `overrun`, but its queue leaves out what is excused, and was often 0 ms. The two tests in `floods/pacing.rs` passed 24 times of 24, at a load of over 200.
 
+## Why loss does not end the excuse
+
+A full link drops packets, and we expected a late machine not to. So a retransmission was to withdraw the excuse. These are the kernel's counts for 60 connections on each of two servers' machines at full size, in a run with no fault.
+
+| about 95 s into the run | connections that had retransmitted | segments sent again, less those that had arrived after all |
+| --- | --- | --- |
+| one machine | 48 | 0.05% |
+| another | 50 | 0.11% |
+
+That is one loss in about 25 s on each connection, and a server has dozens. A rule for the whole server would never excuse anything, and one for each path would often take a slow host for a full link again.
+Those machines sent 258 Mbit/s at the median and up to 320, under a cap of 333, so some of the loss may be of a link that was really full. A machine that is both is the one that must not throttle itself to the floor.
+The rule was not built. It would also need the product's first `unsafe`, to read `TCP_INFO`.
+
+**A smaller excuse is no cure either.** In the model, one flow fills a link that has a buffer of 100 ms. Its packets are prompt, and its receiver's timers are late.
+
+| excused, ms | 0 | 2 | 5 | 10 | 25 | 50 | 100 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the buffer is over half full, % of the time | 1 | 1 | 12 | 40 | 46 | 52 | 99 |
+
+So half of the harm comes from the wait for a queue to stand, which the full size needed.
+
+**What is left to try.** A late machine should delay packets both ways, and a full link only one. So a path could excuse no more than the spikes that it sees the other way, which its round trips show.
+That could only tighten today's rule. Whether a slow host's delays are really alike both ways needs a trace at full size first.
+
 ## Downloads
 
 A download may go 1.1 times as fast as it lately has. A server that woke less often than every 20 ms lost part of its allowance, seemed idle, and so stayed at 1 MB/s for good. What is lost that way now counts as used.

@@ -8,6 +8,6 @@
 
 **Cause.** Each end of a path may excuse up to 100 ms, which is all that these routers hold. So between late machines a full buffer can pass for no queue.
 
-**Not fixed.** Lost packets would tell a full link from a late machine, and could withdraw the excuse. That must first be tried at full size, where starved machines may lose packets too.
+**Not fixed.** [Lost packets cannot withdraw the excuse](../late-machines.md#why-loss-does-not-end-the-excuse), since the full size loses them all the time. That entry has the next thing to try.
 
-**Tests.** The scenario's bounds, which a machine that busy misses either way.
+**Tests.** `late_timers_do_not_let_a_flow_overfill_its_link` is expected to fail.

@@ -214,3 +214,36 @@ fn a_route_that_grows_a_little_holds_bulk_up_no_longer_than_one_that_grows_much(
     assert!(same == 0 && much < 3_000, "{same} and {much} ms");
     assert!(little < 3_000, "known issue K67: bulk waited for {little} ms");
 }
+
+/// The share of the time for which one flow keeps a buffer of 100 ms over half full. Its packets are
+/// prompt, though the timers of their receiver are so late that it excuses this much.
+fn share_overfilled(excused_ms: u32) -> f64 {
+    let (mut sender, mut receiver) = (Delay::default(), Delay::default());
+    receiver.excuse(excused_ms * MS);
+    let (mut pace, mut queued, mut overfilled_ms) = (Pace::new(crate::bounds::PATH), 0.0, 0);
+    let mut stamps = VecDeque::new();
+    for ms in 1_000..21_000 {
+        let now = Now { steady: Moment(1_000 * ms), unix_us: 1_000 * ms as i64 };
+        let arrives = now.steady + 30 * MS + Duration::from_secs_f64(queued / LINK);
+        stamps.extend(sender.stamp(now.steady, true, false).map(|stamp| (arrives, stamp)));
+        while let Some((arrived, stamp)) = stamps.pop_front_if(|(at, _)| *at <= now.steady) {
+            receiver.on_stamp(now.steady, stamp, Some(arrived));
+        }
+        pace.update(now, receiver.inward().unwrap_or(crate::delay::NO_QUEUE));
+        while pace.allowance() > 0 && queued < LINK / 10.0 {
+            queued += pace.piece() as f64;
+            pace.spend(pace.piece());
+        }
+        queued = (queued - LINK / 1e3).max(0.0);
+        overfilled_ms += u32::from(queued > LINK / 20.0);
+    }
+    f64::from(overfilled_ms) / 20_000.0
+}
+
+#[test]
+#[should_panic(expected = "known issue L1933")]
+fn late_timers_do_not_let_a_flow_overfill_its_link() {
+    let [prompt, late] = [0, 100].map(share_overfilled);
+    assert!(prompt < 0.05, "{prompt}");
+    assert!(late < 0.1, "known issue L1933: the buffer was over half full for {late} of the time");
+}
