@@ -18,7 +18,7 @@ Only replicas fetch them, by height. A checkpoint's proof, a slice's or a closin
 | It says so, and also if f+1 seats do. It proposes, prevotes and times its rounds only once 2f+1 do. | Then all honest seats will. One that voted alone would have spent its vote in the round that the leader needs at the resume. |
 | Nobody is blamed for a round that fails. | The leader may be the server that is off, or has the new disk. |
 | No seat has a reason once a tick is near, and a block that is not wanted is then refused. Validity never depends on the clock. | At most one such height follows a resume, and a lock on one is still decided. |
-| Every such block names the leader again. | A liar's requests depose nobody. |
+| Every such block names the leader again. | A liar's requests depose nobody, unless [its rounds fail until the resume](bugs/L2142-a-liars-rejoins-in-a-pause-move-the-lead.md). |
 | A block is refused if it leaves out a request that the last one left out too, and that request is passed on. | A liar that leads delays a rejoin by one block and one round. |
 | A seat gets four blocks for each member at once. Its wait then doubles from 1 s to a minute, whether or not the block held its request. | History is trimmed by ticks, so a liar must not fill the disk. It gets about 1,400 blocks a day. |
 | A server that rejoins asks until it has, and not only until its nonce is in. | That brings the block which must follow the nonce, with no rule of its own. |
@@ -80,7 +80,7 @@ The witness's empty disk in a pause still waited for the disk to be `rejoining`,
 The audit's test of hourly parts had a checkpoint's proof with a tick of the story at another height, which is a fork. Its tick is now after the story, like its height.
 
 Of 260 new seeds of the simulator, the long seeds 3000000183035 and 10000003000000183009 failed, with 2 and 6 commands unanswered. In both, every region was committing within 4 s of the healing, and answers came until the deadline.
-That looks like [G303](bugs/G303-a-backlog-on-a-tiny-budget.md), but neither was traced further, nor was the rate before this change measured. Seed 3000000000027, which failed so on an earlier design, passes.
+That looks like [G303](bugs/G303-a-backlog-on-a-tiny-budget.md), and the second is that together with [G1001](bugs/G1001-a-refused-rider-is-missed.md). The first is probably [G2143](bugs/G2143-a-wait-for-an-entity-that-laps-elsewhere.md). The rate before this change was not measured. Seed 3000000000027, which failed so on an earlier design, passes.
 
 These held on four real servers: two replacements in one pause, then snapshots, searches, recordings begun before and in it, audits, replays and branches; a reboot, an empty disk and a reboot of all in that pause, then a step and a resume;
 two empty disks and a replacement before the start; and a replacement in a paused world of format 10.

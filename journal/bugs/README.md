@@ -54,10 +54,11 @@ open at format 10.
 - [L1700](L1700-commands-stop-on-starved-servers.md): Commands nearly stop while every server is starved
 - [L1701](L1701-a-forger-stalls-a-region-for-a-second.md): A forging leader stalled a region for a second
 - [L1702](L1702-a-bet-can-cost-more-than-is-promised.md): A bet may cost more than promise 227 allows
-- [L1703](L1703-a-seed-hands-a-calm-region-over.md): A seed hands a calm region over
 - [L1932](L1932-the-evacuation-takes-too-much-memory.md): The evacuation's servers take more memory than their bound
 - [L1933](L1933-late-machines-overfill-a-full-link.md): Late machines overfill a link that is really full
+- [L2142](L2142-a-liars-rejoins-in-a-pause-move-the-lead.md): A liar's requests to rejoin in a pause can move the lead
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
+- [M2141](M2141-failed-rounds-slow-a-council.md): After many failed rounds, each silent proposer holds the council up for seconds
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
 - [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack
 - [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked
@@ -95,6 +96,7 @@ open at format 10.
 - [K42](K42-groups-stood-in-storms-at-f-2.md): In the storms after sieges at f = 2, groups stood for 25 s
 - [K90](K90-causes-that-are-only-inferred.md): Failures of the outside checks whose causes are only inferred
 - [K91](K91-failures-never-explained.md): Older failures that were never explained
+- [L1703](L1703-a-seed-hands-a-calm-region-over.md): A seed hands a calm region over
 
 ## Fixed
 
@@ -504,6 +506,7 @@ open at format 10.
 - [G1852](G1852-a-large-map-downloaded-its-world.md): The map of a large world downloaded every entity
 - [G1853](G1853-a-density-moved-entities-over-a-line.md): A density counted an entity in the next cell
 - [G1854](G1854-a-running-density-mixes-ticks.md): A density of a running world could mix ticks
+- [G2143](G2143-a-wait-for-an-entity-that-laps-elsewhere.md): A command waited for 100 ticks where its entity no longer came
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks

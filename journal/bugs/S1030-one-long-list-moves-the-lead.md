@@ -21,4 +21,6 @@ But a calm can draw the same liar, and there the judge holds the world to promis
 
 None was built.
 
+It needs no small link. Seed 1010000010970003836 has no limit on its links, a latency of 19 ms and a clock at twice real time. Mates must ask the leader for a `hoard` liar's lists at height after height, and it hands over, in 18 of 20 takes.
+
 **Tests.** `one_long_list_costs_no_honest_leader_its_lead_on_the_link_that_it_must_have` is expected to fail. The seed failed in six takes of six, with either size of link.

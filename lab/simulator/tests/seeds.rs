@@ -600,6 +600,13 @@ fn a_pause_costs_no_honest_leader_its_lead() {
     seek("G305", &[10_503_120_789], "calm region");
 }
 
+/// Three takes in four show it.
+#[test]
+#[should_panic(expected = "known issue L2142")]
+fn a_liars_requests_to_rejoin_in_a_pause_depose_no_honest_leader() {
+    rule_out("known issue L2142", &[1_000_000_010_970_001_640], "was deposed");
+}
+
 #[test]
 fn a_resume_gives_no_more_time_to_a_lying_leader_whose_tick_was_due_before() {
     simulate(10_503_112_908, AsDrawn).unwrap();
