@@ -71,8 +71,10 @@ mod tests {
         let seeds = Vec::from_iter((0..1_000).map(mixed_seed));
         assert!(seeds.iter().map(|seed| seed % MIXED_NUMBERS).eq(0..1_000));
         for (kind, _) in [WORLDS, LIARS, CHAINS, AGENCIES, REPORTS, SETTINGS].concat() {
-            let digits = 10_u128.pow(kind.ilog10() + 1);
-            let is_of_kind = |seed: &u64| u128::from(*seed) % digits / 1_000 * 1_000 == kind.into();
+            // A kind's digits end at its last that is not 0.
+            let unit = (0..20).map(|it| 10_u64.pow(it)).rfind(|it| kind % it == 0).unwrap();
+            let above = 10_u64.pow((kind / unit).ilog10() + 1);
+            let is_of_kind = |seed: &u64| seed / unit % above == kind / unit;
             assert!(seeds.iter().any(is_of_kind), "no seed is of kind {kind}");
         }
     }
