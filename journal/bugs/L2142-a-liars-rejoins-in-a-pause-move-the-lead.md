@@ -2,7 +2,7 @@
 
 **State:** open
 
-**Found by.** The simulator, in seed 1000000010970001640, and in 29 of 40 more takes of it. Seed 10000000010970005155 is another.
+**Found by.** The simulator, in seed 1000000010970001640, and in 29 of 40 more takes of it. Seeds 10000000010970005155, 11000000010970006784 and 10970008719 have the same liar, and lose their leader just after a resume too. That is four in 9,000 seeds of all kinds.
 
 **How it showed.** "Honest server 0 was deposed in calm region 0", which breaks promise 62. The first block after a resume came about 100 ms late. Nothing was lost.
 
