@@ -54,7 +54,7 @@ We estimated that forty servers would take 3.1 GB with both settings, against th
 
 The last two behave alike in this calm world, so they show the noise. A gateway also took 810 MB in a test that allows 700, though not in every run. It passed four times of four afterwards.
 
-So huge pages are off again, and `MIMALLOC_ALLOW_THP=1` turns them on. They were in "Let the allocator use huge pages". Keeping freed memory gained a calm server nothing, so a server now does that only for two seconds after a block with 512 crossings (`console/src/allocator.rs`).
+So huge pages are off again, and `MIMALLOC_ALLOW_THP=1` turns them on. They were in "Let the allocator use huge pages". Keeping freed memory gained a calm server nothing, so a server now does that only for two seconds after a block with 512 crossings (`console/src/crowd.rs`).
 That should keep the second row of the table above, which is 11% for a crowd's source and 3% for its destination. It was not measured again.
 
 **The bound is [still missed](bugs/L1932-the-evacuation-takes-too-much-memory.md),** as it was without either setting.
