@@ -31,7 +31,7 @@ One program ran with the change off and on in turn, on an AMD EPYC with a load o
 
 A destination's thread waited for a core for 39 to 56% of the time, and now waits for 16 to 38%.
 
-**It makes no CPU, so others pay.** The calm servers' wait rose by 6 to 16 points. Where the machine was fullest, the other crossings and the commands took up to twice as long: a p99 command of 2,438 against 1,096.
+**It makes no CPU, so others pay.** The calm servers' wait rose by 6 to 16 points. Where the machine was fullest, the other crossings and the commands took two to three times as long: a p99 command of 2,438 against 1,096.
 Where the crowd was keeping up anyway, its p99 gained nothing. With the clients on cores of their own, as at full size, the others paid little. Here 8 servers of 40 are hot, where a machine at full size has one of 22. That was not timed.
 
 In those two runs the worst second was the crowd's first. The priority rises only with the first commit, and the border's credit is still growing. We did not tell those two apart.
