@@ -90,6 +90,11 @@ fn held_world() -> (Shell, Background, u64) {
 /// makes fewer in a second. Meanwhile the region must go on committing, and each server must move on before a
 /// segment is twice its size. The third segment is prepared once the first has been left.
 fn await_full_segments(shell: &Shell) {
+    await_full_segments_until(shell, |_| true);
+}
+
+/// The same, until this also holds of each server.
+fn await_full_segments_until(shell: &Shell, is_trimmed: impl Fn(u16) -> bool) {
     let has_moved_on = |server| {
         let files = fs::read_dir(shell.path(&format!("data/server-{server}"))).unwrap();
         files.map(Result::unwrap).any(|file| {
@@ -105,7 +110,7 @@ fn await_full_segments(shell: &Shell) {
         list(&status["regions"][0]["replicas"]).iter().map(|it| it["tick"].as_u64()).min()?
     };
     let (mut reached, deadline) = (0, Instant::now() + 5 * PATIENCE);
-    while !(0..4).all(has_moved_on) {
+    while !(0..4).all(|server| has_moved_on(server) && is_trimmed(server)) {
         assert!(Instant::now() < deadline, "the servers never filled a segment");
         thread::sleep(Duration::from_secs(1));
         reached = eventually(|| slowest_tick().filter(|tick| *tick > reached));
@@ -210,14 +215,16 @@ fn a_dead_recorder_does_not_hold_the_world_beside_another_which_fills_its_gap() 
     shell.ok("clock start --speed 10");
     await_recorded(&shell, "kept", 20);
     assert!(ours.end("TERM").success());
-    assert_eq!(await_status(&shell, "RECORDING LOST: agency-0"), Some(3));
-    await_full_segments(&shell);
-    await_trimmed(&shell);
-    // It may have got beyond the probe's tick, and one server that has its next tick would do.
+    // The other recorder hurries the council only after an eighth of its hour, which takes 45 s.
     let stop = shell.json("audit kept")["ticks_checked"].as_u64().unwrap();
-    eventually(|| {
-        (0..4).all(|server| oldest_checkpoint(&shell, server) > Some(stop)).then_some(())
-    });
+    for due in [stop + 4_500, stop + 9_000] {
+        eventually(|| (shell.json("clock")["tick"].as_u64()? > due).then_some(()));
+    }
+    assert_eq!(await_status(&shell, "RECORDING LOST: agency-0"), Some(3));
+    // The segments that were filled before that entry trimmed nothing. The recorder may have got beyond
+    // the probe's tick, and one server that has its next tick would do.
+    await_full_segments_until(&shell, |server| oldest_checkpoint(&shell, server) > Some(stop));
+    await_trimmed(&shell);
     let last = shell.json("clock pause")["tick"].as_u64().unwrap();
     eventually(|| (shell.run("status --agency agency-1").code == Some(0)).then_some(()));
     // The second run finds the gap that the first has left.
