@@ -205,6 +205,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [replay](replay.md): a recording feeds the gateway's mirror, and each request names its own time.
 - [named-recorders](named-recorders.md): servers keep what a named recorder lacks, and the world is held before that outgrows their disks.
 - [recordings-in-parts](recordings-in-parts.md): recordings are compressed, indexed and shared out, and read on every core.
+- [recorders-at-full-size](recorders-at-full-size.md): a large recorder reads in lanes, writes on another thread, and downloads many checkpoints at once.
 - [lithgow](lithgow.md): a real town's evacuation through the gateways, with a liar and a split.
 - [shapes](shapes.md): zones and perimeters are records of their agency, in one of at most eight regions, and a gateway counts who is inside.
 - [strangers-and-liars](strangers-and-liars.md): a firewall from the cards keeps strangers from servers, and a budget keeps liars from a client's core.
