@@ -3,6 +3,7 @@
 //! [`Schedule`] says when ticks are due until the agencies sign another.
 
 mod check;
+mod signposts;
 
 use std::{
     collections::BTreeSet,
@@ -10,6 +11,8 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
+
+use signposts::Signposts;
 
 use crate::*;
 
@@ -32,6 +35,7 @@ pub struct World {
     bounds: Rect,
     regions: Vec<MapRegion>,
     neighbours: Vec<Vec<RegionId>>,
+    signposts: Signposts,
     /// Every edition that this copy knows, from the first. The list only grows, so all who share the
     /// copy learn of an amendment together, and no reference to an edition goes stale.
     editions: boxcar::Vec<Arc<Edition>>,
@@ -61,7 +65,7 @@ impl World {
         check::groups(&charter)?;
         let (bounds, neighbours) = check::tiling(&charter)?;
         let on_map = |plan: &RegionPlan| MapRegion { bounds: plan.bounds, genesis: plan.genesis };
-        let id = charter.id();
+        let (id, regions) = (charter.id(), Vec::from_iter(charter.regions.iter().map(on_map)));
         Ok(Self {
             id,
             editions: boxcar::vec![Arc::new(Edition::first(&charter, id, keys))],
@@ -76,7 +80,8 @@ impl World {
             limits: charter.limits,
             parent: charter.parent.clone(),
             bounds,
-            regions: charter.regions.iter().map(on_map).collect(),
+            signposts: Signposts::new(bounds, (&regions, &neighbours)),
+            regions,
             neighbours,
         })
     }
@@ -133,6 +138,7 @@ impl World {
             name: self.name.clone(),
             regions: self.regions.clone(),
             neighbours: self.neighbours.clone(),
+            signposts: self.signposts.clone(),
             editions: self.editions.clone(),
             amending: Mutex::new(self.keeper().clone()),
             first_schedule: self.first_schedule.clone(),
@@ -275,7 +281,8 @@ impl World {
     }
 
     pub fn region_at(&self, point: Point) -> Option<RegionId> {
-        self.region_ids().find(|region| self.region(*region).bounds.contains(point))
+        let map = (&self.regions[..], &self.neighbours[..]);
+        self.bounds.contains(point).then(|| self.signposts.find(point, map))
     }
 
     #[cfg(feature = "testing")]
