@@ -19,6 +19,7 @@ mod inquiry;
 mod lag;
 mod pace;
 mod position;
+mod recent;
 mod region;
 mod source;
 mod streams;

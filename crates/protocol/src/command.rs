@@ -183,7 +183,12 @@ impl SignedCommands {
     /// its encoding. The fixed part is generous, so that a limit on bytes also limits a queue's
     /// length.
     pub fn footprint(&self) -> usize {
-        3 * self.commands.size() + (4 << 10)
+        Self::footprint_of(self.commands.size())
+    }
+
+    /// The same for any list of this size.
+    pub fn footprint_of(size: usize) -> usize {
+        3 * size + (4 << 10)
     }
 }
 

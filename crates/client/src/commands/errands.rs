@@ -500,7 +500,7 @@ impl Errands {
             keys.for_each(|key| self.agenda.stalls.add(*key));
         }
         let crews = || {
-            let stalled = world.region_ids().filter(|it| self.watches.is_stalled(*it, present));
+            let stalled = self.watches.stalled(present);
             BTreeSet::from_iter(stalled.map(|it| world.edition().group(it))).len()
         };
         self.agenda.stalls.take_ration(self.agenda.send, crews, |key| {

@@ -1,14 +1,12 @@
 //! One tick's commands on the wire: one signature for each agency and crew, one frame for each server.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-};
+use std::{collections::BTreeMap, mem};
 
 use baton_protocol::{
     AgencyId, CLIENT_FRAME_BYTES_MAX, COMMANDS_BYTES_MAX, Command, Commands, EditionId, Hashed,
     Now, Order, Request, Seal, SecretKey, ServerId, SignedCommands, Tick, World, encoded_len,
 };
+use smallvec::SmallVec;
 
 use super::{watch::RegionWatches, window::Window};
 use crate::{Unwritten, servers::Servers, tuning::ENVELOPE_BYTES};
@@ -90,16 +88,16 @@ impl Outbox {
     ) {
         let (world, mut frames) = (servers.world().clone(), Frames::default());
         if let Some(aim) = aim {
-            for (read, window) in watches.windows() {
+            watches.each_window(|read, window| {
                 for (signed, to) in window.take_lost(now, (read, aim), servers) {
-                    frames.add(&self.under_present_key(&world, signed), &to, servers);
+                    frames.add(self.under_present_key(&world, signed), &to);
                 }
-            }
+            });
         }
         for signed in if self.is_held { Vec::new() } else { self.seal(&world) } {
             // Every replica gets each list, so that they can all see if the leader leaves it out.
             let Commands { region, agency, .. } = *signed.commands;
-            frames.add(&signed, world.edition().group(region), servers);
+            frames.add(signed.clone(), world.edition().group(region));
             if let Some(window) = watches.window_mut(region, agency) {
                 window.on_sent(now.steady, self.aim, servers.clock.distance_ticks(now), signed);
             }
@@ -121,7 +119,8 @@ impl Outbox {
         // A server gets every leaf of a tree or none, so the signature is all the proof that it needs.
         let mut trees = BTreeMap::<_, Vec<_>>::new();
         for list in mem::take(&mut self.lists) {
-            let crew = BTreeSet::from_iter(world.edition().group(list.region));
+            let mut crew = SmallVec::<[_; 8]>::from_slice(world.edition().group(list.region));
+            crew.sort_unstable();
             trees.entry((list.agency, crew)).or_default().push(list);
         }
         let mut sealed = Vec::new();
@@ -140,30 +139,37 @@ fn acts_until(commands: &Hashed<Commands>) -> Option<Tick> {
     commands.list.iter().map(|copy| copy.valid_until.min(commands.last_tick())).max()
 }
 
-/// The lists that each server is about to be sent, and their size.
+/// The lists that are about to leave.
 #[derive(Default)]
-struct Frames(BTreeMap<ServerId, (Vec<SignedCommands>, usize)>);
+struct Frames {
+    /// Each with its size on the wire.
+    lists: Vec<(SignedCommands, usize)>,
+    /// The indices of each server's.
+    shares: BTreeMap<ServerId, Vec<usize>>,
+}
 
 impl Frames {
-    fn add(&mut self, signed: &SignedCommands, to: &[ServerId], servers: &mut Servers) {
+    fn add(&mut self, signed: SignedCommands, to: &[ServerId]) {
+        to.iter().for_each(|it| self.shares.entry(*it).or_default().push(self.lists.len()));
         let size = signed.commands.size() + encoded_len(&signed.seal);
-        for server in to {
-            let (list, bytes) = self.0.entry(*server).or_default();
-            if *bytes + size + ENVELOPE_BYTES > CLIENT_FRAME_BYTES_MAX {
-                servers.send(*server, &Request::Commands(mem::take(list)));
-                *bytes = 0;
-            }
-            list.push(signed.clone());
-            *bytes += size;
-        }
+        self.lists.push((signed, size));
     }
 
+    /// Servers with the same share, as a crew's are, have their frames made once.
     fn send(self, servers: &mut Servers) {
-        // Equal frames then follow one another.
-        let mut frames = Vec::from_iter(self.0);
-        frames.sort_by_key(|(_, (list, _))| list.first().map(|it| it.commands.region));
-        for (server, (list, _)) in frames {
-            servers.send(server, &Request::Commands(list));
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        self.shares.into_iter().for_each(|(to, share)| alike.entry(share).or_default().push(to));
+        for (share, to) in alike {
+            let (mut frame, mut bytes) = (Vec::with_capacity(share.len()), 0);
+            for (signed, size) in share.into_iter().map(|index| &self.lists[index]) {
+                if bytes + size + ENVELOPE_BYTES > CLIENT_FRAME_BYTES_MAX {
+                    servers.send_to_all(&to, Request::Commands(mem::take(&mut frame)));
+                    bytes = 0;
+                }
+                frame.push(signed.clone());
+                bytes += size;
+            }
+            servers.send_to_all(&to, Request::Commands(frame));
         }
     }
 }

@@ -4,7 +4,10 @@
 //! A region is read for a list's life after its last command, since more are likely to follow. But a *visit*
 //! has it read only until that visit has ended.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use baton_protocol::{
     AgencyId, BLOCK_TICKS_MAX, COMMANDS_LIFETIME_TICKS, Commands, EditionId, Hashed, Header,
@@ -62,13 +65,6 @@ impl RegionWatch {
         self.until > Some(self.read)
     }
 
-    fn stop_if_done(&mut self, region: RegionId, feeds: &mut Feeds) {
-        if self.visits == 0 && self.until.take_if(|until| *until <= self.read).is_some() {
-            feeds.remove(region, Owner::Commands);
-            (self.leeway, self.windows) = Default::default();
-        }
-    }
-
     fn is_recent(&self, present: Present) -> bool {
         self.played.plus(SIGN_OF_LIFE_TICKS) >= present.due
     }
@@ -83,39 +79,43 @@ impl RegionWatch {
     }
 }
 
-pub(super) struct RegionWatches(Vec<RegionWatch>);
+pub(super) struct RegionWatches {
+    all: Vec<RegionWatch>,
+    /// Those that are subscribed to. A send looks at no others, so it costs no more in a large world.
+    open: BTreeSet<RegionId>,
+}
 
 impl RegionWatches {
     pub fn new(world: &World) -> Self {
         let at_genesis = |_| RegionWatch { played: world.first_tick(), ..RegionWatch::default() };
-        Self(world.region_ids().map(at_genesis).collect())
+        Self { all: world.region_ids().map(at_genesis).collect(), open: BTreeSet::new() }
     }
 
     pub fn read(&self, region: RegionId) -> Tick {
-        self.0[region.index()].read
+        self.all[region.index()].read
     }
 
     /// The region's newest certified tick, as far as we know.
     pub fn played(&self, region: RegionId) -> Tick {
-        self.0[region.index()].played
+        self.all[region.index()].played
     }
 
     pub fn is_stalled(&self, region: RegionId, present: Present) -> bool {
-        self.0[region.index()].is_stalled(present)
+        self.all[region.index()].is_stalled(present)
     }
 
     /// For how long a region that has stalled has shown no block.
     pub fn stalled_for(&self, region: RegionId, present: Present) -> Option<Duration> {
-        self.is_stalled(region, present).then(|| present.steady - self.0[region.index()].heard_at)
+        self.is_stalled(region, present).then(|| present.steady - self.all[region.index()].heard_at)
     }
 
     /// Whether every notice of the region after this tick has been taken in, as far as it has played.
     pub fn has_followed(&self, region: RegionId, tick: Tick) -> bool {
-        self.0[region.index()].since <= tick.next()
+        self.all[region.index()].since <= tick.next()
     }
 
     pub fn is_current(&self, region: RegionId, present: Present) -> bool {
-        self.0[region.index()].is_current(present)
+        self.all[region.index()].is_current(present)
     }
 
     /// The dates of a list that is meant for tick `aim`, and to be valid until `last`, unless the region
@@ -128,7 +128,7 @@ impl RegionWatches {
         present: Present,
         reached: impl FnOnce() -> Tick,
     ) -> Option<Dates> {
-        let watch = &self.0[region.index()];
+        let watch = &self.all[region.index()];
         let (played, leeway) = (watch.newest(), watch.leeway);
         let is_late = played.plus(BLOCK_TICKS_MAX) < aim;
         let certified = if is_late { played.max(reached().minus(BLOCK_TICKS_MAX)) } else { played };
@@ -141,7 +141,7 @@ impl RegionWatches {
     /// Subscribes to the region for another list's life. See [`Self::open`] for `after`.
     pub fn keep(&mut self, region: RegionId, after: Tick, present: Present, feeds: &mut Feeds) {
         self.open(region, after, present, feeds);
-        let watch = &mut self.0[region.index()];
+        let watch = &mut self.all[region.index()];
         if !watch.is_kept() {
             feeds.hurry(region, true);
         }
@@ -151,28 +151,40 @@ impl RegionWatches {
 
     /// Whether the region is being read for more than visits.
     pub fn is_kept(&self, region: RegionId) -> bool {
-        self.0[region.index()].is_kept()
+        self.all[region.index()].is_kept()
     }
 
     pub fn count_kept(&self) -> usize {
-        self.0.iter().filter(|watch| watch.is_kept()).count()
+        self.open.iter().filter(|region| self.is_kept(**region)).count()
+    }
+
+    pub fn stalled(&self, present: Present) -> impl Iterator<Item = RegionId> {
+        self.open.iter().copied().filter(move |region| self.is_stalled(*region, present))
     }
 
     pub fn begin_visit(&mut self, region: RegionId) {
-        self.0[region.index()].visits += 1;
+        self.all[region.index()].visits += 1;
     }
 
     /// Call it only once the visit has no copy outstanding.
     pub fn end_visit(&mut self, region: RegionId, feeds: &mut Feeds) {
-        let watch = &mut self.0[region.index()];
-        watch.visits -= 1;
-        watch.stop_if_done(region, feeds);
+        self.all[region.index()].visits -= 1;
+        self.stop_if_done(region, feeds);
+    }
+
+    fn stop_if_done(&mut self, region: RegionId, feeds: &mut Feeds) {
+        let watch = &mut self.all[region.index()];
+        if watch.visits == 0 && watch.until.take_if(|until| *until <= watch.read).is_some() {
+            feeds.remove(region, Owner::Commands);
+            self.open.remove(&region);
+            (watch.leeway, watch.windows, watch.was_stalled) = Default::default();
+        }
     }
 
     /// Subscribes to the region for as long as it has visits. If it is not being read, that starts after
     /// tick `after`, if that is recent.
     pub fn open(&mut self, region: RegionId, after: Tick, present: Present, feeds: &mut Feeds) {
-        let watch = &mut self.0[region.index()];
+        let watch = &mut self.all[region.index()];
         // The clock has been set back since the subscription began, and no list has been sent.
         if watch.read > watch.newest().max(present.due) && watch.until.take().is_some() {
             feeds.remove(region, Owner::Commands);
@@ -185,6 +197,7 @@ impl RegionWatches {
             (watch.read, watch.heard_at) = (watch.played.max(first), present.steady);
             watch.has_shown_life = false;
             watch.until = Some(watch.read);
+            self.open.insert(region);
             feeds.add(region, Owner::Commands, Some(watch.read.next()));
             feeds.hurry(region, false);
         }
@@ -192,16 +205,16 @@ impl RegionWatches {
 
     /// Keeps the subscription until no block can hold this list.
     pub fn cover(&mut self, list: &Commands) {
-        let until = self.0[list.region.index()].until.as_mut().expect("its region is being read");
+        let until = self.all[list.region.index()].until.as_mut().expect("its region is being read");
         *until = list.last_tick().next().max(*until);
     }
 
     pub fn window(&self, region: RegionId, agency: AgencyId) -> Option<&Window> {
-        self.0[region.index()].windows.get(&agency)
+        self.all[region.index()].windows.get(&agency)
     }
 
     pub fn window_mut(&mut self, region: RegionId, agency: AgencyId) -> Option<&mut Window> {
-        self.0[region.index()].windows.get_mut(&agency)
+        self.all[region.index()].windows.get_mut(&agency)
     }
 
     /// The window, fitted to the least of the quotas that the region may go by.
@@ -211,24 +224,26 @@ impl RegionWatches {
         region: RegionId,
         agency: AgencyId,
     ) -> &mut Window {
-        let RegionWatch { windows, edition, .. } = &mut self.0[region.index()];
+        let RegionWatch { windows, edition, .. } = &mut self.all[region.index()];
         let editions = (edition.0..).map_while(|id| world.edition_named(EditionId(id)));
         let window = windows.entry(agency).or_insert_with(|| Window::new(world));
         window.fit(editions.filter_map(|it| Some(&it.agencies().get(agency.index())?.quotas)));
         window
     }
 
-    /// Every window, with the tick to which its region has been read.
-    pub fn windows(&mut self) -> impl Iterator<Item = (Tick, &mut Window)> {
-        self.0.iter_mut().flat_map(|RegionWatch { read, windows, .. }| {
-            windows.values_mut().map(|window| (*read, window))
-        })
+    /// Visits every window, with the tick to which its region has been read.
+    pub fn each_window(&mut self, mut visit: impl FnMut(Tick, &mut Window)) {
+        for region in &self.open {
+            let RegionWatch { read, windows, .. } = &mut self.all[region.index()];
+            windows.values_mut().for_each(|window| visit(*read, window));
+        }
     }
 
     /// The lists that wait for the regions which have stalled since the last call.
     pub fn lists_newly_stalled(&mut self, present: Present) -> Vec<Hashed<Commands>> {
         let mut lists = Vec::new();
-        for watch in &mut self.0 {
+        for region in &self.open {
+            let watch = &mut self.all[region.index()];
             let is_stalled = watch.is_stalled(present);
             if !std::mem::replace(&mut watch.was_stalled, is_stalled) && is_stalled {
                 lists.extend(watch.windows.values().flat_map(Window::lists).cloned());
@@ -239,13 +254,13 @@ impl RegionWatches {
 
     /// Notes the tick of a sighting, which saves a first command the wait for a block.
     pub fn on_sighting(&mut self, region: RegionId, tick: Tick) {
-        let watch = &mut self.0[region.index()];
+        let watch = &mut self.all[region.index()];
         watch.vouched = watch.vouched.max(tick);
         watch.has_shown_life |= tick >= watch.read;
     }
 
     pub fn on_block(&mut self, now: Moment, header: &Header, is_own: bool) {
-        let watch = &mut self.0[header.region.index()];
+        let watch = &mut self.all[header.region.index()];
         watch.edition = watch.edition.max(header.terms());
         if header.first_tick > watch.played.next() {
             watch.since = header.first_tick;
@@ -265,20 +280,19 @@ impl RegionWatches {
         feeds: &mut Feeds,
         mut on_spent: impl FnMut(&Commands) -> usize,
     ) {
-        let watch = &mut self.0[region.index()];
-        let RegionWatch { read, windows, leeway, .. } = watch;
+        let RegionWatch { read, windows, leeway, .. } = &mut self.all[region.index()];
         for window in windows.values_mut() {
             // It may have been too old when it got there, as when a fast world is far away.
             if window.take_spent(*read, &mut on_spent) {
                 *leeway = (*leeway + POSTDATE_TICKS_LEAST).min(POSTDATE_TICKS_MAX);
             }
         }
-        watch.stop_if_done(region, feeds);
+        self.stop_if_done(region, feeds);
     }
 
     /// Reads on from the oldest tick that the region's servers still have.
     pub fn on_trimmed(&mut self, region: RegionId, oldest: Tick, feeds: &mut Feeds) {
-        let watch = &mut self.0[region.index()];
+        let watch = &mut self.all[region.index()];
         watch.read = watch.read.max(oldest.minus(1));
         if watch.read > watch.played {
             (watch.since, watch.played) = (oldest, watch.read);

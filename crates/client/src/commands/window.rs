@@ -24,6 +24,11 @@ use crate::tuning::{
 /// One list that a block could still take.
 struct Flight {
     signed: SignedCommands,
+    // These spare each answer and each block a look at every list, which would be a cache miss.
+    answer: Answer,
+    last_tick: Tick,
+    size: usize,
+    count: usize,
     /// The tick that it was meant for by the clock, until it is sent again.
     aim: Option<Tick>,
     /// The tick in which it should reach the replicas. That is its aim, unless they are far away.
@@ -43,16 +48,26 @@ struct Flight {
     was_throttled: bool,
 }
 
-impl Flight {
-    /// A block takes a list whole, and no two lists in the window share a copy, so the answer to its first
-    /// copy stands for the list. A call to stop waiting gets no answer of its own, and the wait may
-    /// have ended before the list's tick.
-    fn is_answered_by(&self, number: u64, tick: Tick) -> bool {
-        let Commands { list, tick: first, .. } = &*self.signed.commands;
+/// The answer that stands for a list. A block takes a list whole, and no two lists in the window share a
+/// copy, so it is the one to its first copy.
+struct Answer {
+    number: u64,
+    not_before: Tick,
+}
+
+impl Answer {
+    /// A call to stop waiting gets no answer of its own, and the wait may have ended before the list's tick.
+    fn to(Commands { list, tick, .. }: &Commands) -> Self {
         match list.iter().find(|it| !matches!(it.order, Order::StopWaiting(_))) {
-            Some(copy) => copy.number == number && *first <= tick,
-            None => list[0].number == number,
+            Some(copy) => Self { number: copy.number, not_before: *tick },
+            None => Self { number: list[0].number, not_before: Tick(0) },
         }
+    }
+}
+
+impl Flight {
+    fn is_answered_by(&self, number: u64, tick: Tick) -> bool {
+        self.answer.number == number && self.answer.not_before <= tick
     }
 
     /// The wait at which it leaves its window as it is, if that has shrunk to one part in `parts`.
@@ -104,13 +119,16 @@ impl Window {
     /// A list may always take half the window, however little of it is free. Otherwise each short
     /// list would be followed by one as short, and a backlog would pay for a list per command.
     pub fn list_bytes(&self) -> usize {
-        let due = self.flights.iter().map(|flight| &flight.signed);
         let lists_max = if self.one_at_a_time > 0 { 1 } else { LISTS_IN_FLIGHT_MAX };
-        let is_open = due.clone().count() < lists_max
-            && due.clone().map(|signed| signed.commands.size()).sum::<usize>() < self.bytes
+        let is_open = self.flights.len() < lists_max
+            && self.used_bytes() < self.bytes
             // A replica drops what it is sent while this much of the agency's is waiting.
-            && due.map(SignedCommands::footprint).sum::<usize>() < self.mempool_bytes;
+            && self.flights.iter().map(|it| SignedCommands::footprint_of(it.size)).sum::<usize>() < self.mempool_bytes;
         if is_open { self.bytes / 2 } else { 0 }
+    }
+
+    fn used_bytes(&self) -> usize {
+        self.flights.iter().map(|flight| flight.size).sum()
     }
 
     pub fn lists(&self) -> impl Iterator<Item = &Hashed<Commands>> {
@@ -119,14 +137,17 @@ impl Window {
 
     /// Whether it holds a full list. Then an answer that is late may have waited for room.
     fn has_backlog(&self) -> bool {
-        self.lists().any(|it| it.list.len() >= self.commands_max || it.size() >= self.bytes / 2)
+        self.flights.iter().any(|it| it.count >= self.commands_max || it.size >= self.bytes / 2)
     }
 
     /// `distance` is how many whole ticks a frame takes to reach the servers.
     pub fn on_sent(&mut self, now: Moment, aim: Tick, distance: u32, signed: SignedCommands) {
-        let all = self.flights.iter().map(|flight| &flight.signed).chain([&signed]);
-        let used: usize = all.map(|signed| signed.commands.size()).sum();
+        let used = self.used_bytes() + signed.commands.size();
         self.flights.push(Flight {
+            answer: Answer::to(&signed.commands),
+            last_tick: signed.commands.last_tick(),
+            size: signed.commands.size(),
+            count: signed.commands.list.len(),
             aim: Some(aim),
             expected: aim.max(signed.commands.tick).plus(distance),
             sent_at: now,
@@ -208,13 +229,11 @@ impl Window {
     /// Returns whether a list has expired.
     pub fn take_spent(&mut self, seen: Tick, mut on_spent: impl FnMut(&Commands) -> usize) -> bool {
         let mut has_expired = false;
-        let is_spent = |flight: &mut Flight| {
-            flight.answered_at.is_some() || flight.signed.commands.last_tick() <= seen
-        };
+        let is_spent =
+            |flight: &mut Flight| flight.answered_at.is_some() || flight.last_tick <= seen;
         for flight in self.flights.extract_if(.., is_spent) {
-            let commands = &flight.signed.commands;
-            let (size, count) = (commands.size(), commands.list.len());
-            let useful = size * (count - on_spent(commands)) / count;
+            let Flight { size, count, .. } = flight;
+            let useful = size * (count - on_spent(&flight.signed.commands)) / count;
             has_expired |= flight.answered_at.is_none();
             // A prompt list makes room for half as much again. If the window doubled, it would be
             // as large as the agency's savings when those ran out, and its lists would expire.
