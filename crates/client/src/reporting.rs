@@ -105,6 +105,8 @@ pub(crate) struct Dispatch<'a> {
     pub is_running: bool,
     /// Whether frames wait to be read. Every region may then look stalled.
     pub is_behind: bool,
+    /// Whether they may have waited for several ticks.
+    pub is_late: bool,
     pub schedule: &'a Arc<Schedule>,
     pub commander: &'a mut Commander,
     pub updates: &'a mut Updates,
@@ -451,7 +453,7 @@ impl Reporter {
                 && (out.is_behind || out.commander.stalled_for(out.now, **id).is_none())
         });
         let under_way = under_way.map(|(_, flight)| flight.region).collect();
-        let admitted = self.visits.admit(to_visit, &under_way, &self.world);
+        let admitted = self.visits.admit(to_visit, &under_way, out.is_late, &self.world);
         open.extend(admitted.into_iter().map(|lane| (lane, true)));
         open
     }

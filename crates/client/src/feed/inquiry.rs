@@ -34,6 +34,8 @@ pub(super) struct Reading {
     pub source: ServerId,
     /// Whether the source has yet to send the one block that it was first asked for.
     pub is_new: bool,
+    /// Whether the client is so late that the block may have come already.
+    pub is_unread: bool,
     /// The least time that a source is given, by the size of the blocks.
     pub patience: Duration,
 }
@@ -160,7 +162,8 @@ impl Inquiry {
         }
         let has_gained = self.has_gained(now, debt, reading, vouched, world);
         if now.steady - debt.since < self.turn(debt, reading, world.f()) {
-            return self.trial(now, debt, reading, world, allowed).filter(|_| !has_gained);
+            let trial = self.trial(now, debt, reading, world, allowed);
+            return trial.filter(|_| !has_gained && !reading.is_unread);
         }
         if has_gained {
             self.debt = None;
@@ -296,7 +299,7 @@ impl Inquiry {
         }
         // A new source's first block is behind those of the last, if they are still coming.
         let is_queued = reading.is_new && reading.next > debt.from;
-        if is_queued || self.blames_link(f) {
+        if is_queued || reading.is_unread || self.blames_link(f) {
             return LONG_TURN;
         }
         (2 * self.first_wait).clamp(reading.patience, LONG_TURN)

@@ -25,7 +25,7 @@ use crate::{
     servers::Servers,
     tuning::{
         CATCH_UP_SPEEDUP, CONNECT_PATIENCE, DEAD_HEAT, QUIET, RACE_BACKLOG, RACE_BLOCKS,
-        RACE_REACH, RENEWAL, ROLL_CALL_AGAIN, UNCERTAINTY_MAX,
+        RACE_REACH, RENEWAL, ROLL_CALL_AGAIN, STREAM_SLACK, UNCERTAINTY_MAX,
     },
 };
 
@@ -306,7 +306,8 @@ impl Subscription {
             Mode::Racing { .. } if !is_close => self.keep_first(now, servers),
             _ => {}
         }
-        let due_by = self.due_by(now, servers.schedule());
+        let (due_by, heard) =
+            (self.due_by(now, servers.schedule()), servers.hearing.moment(now, STREAM_SLACK));
         let may_hedge = self.mode != Mode::Relying
             || self.position.next.is_none()
             || (is_close
@@ -322,11 +323,10 @@ impl Subscription {
             self.enlist(now, 1, servers, &|it| {
                 allowed(it) && in_turn.is_none_or(|only| only == it)
             });
-        } else if (may_hedge && now.steady >= due_by.max(self.grace)) || (is_distrusted && is_close)
-        {
+        } else if (may_hedge && heard >= due_by.max(self.grace)) || (is_distrusted && is_close) {
             let wanted = self.hedge(now, servers.world());
             self.enlist(now, wanted, servers, &allowed);
-        } else if !may_hedge && now.steady >= due_by {
+        } else if !may_hedge && heard >= due_by {
             self.inquire(now, roll_call, servers, &allowed);
         } else if (self.quiet_until..due_by).contains(&now.steady) {
             self.inquire(now, roll_call, servers, &allowed);
@@ -355,7 +355,9 @@ impl Subscription {
         let (Some(next), Some(source)) = (self.position.next, self.first()) else { return };
         let region = self.region;
         let is_new = self.requests[0].source.is_awaiting();
-        let reading = Reading { region, next, source, is_new, patience: self.budget.silence() };
+        let (patience, is_unread) =
+            (self.budget.silence(), servers.hearing.lag(now) >= STREAM_SLACK);
+        let reading = Reading { region, next, source, is_new, is_unread, patience };
         match self.inquiry.step(now, reading, roll_call, servers, allowed) {
             Some(Finding::Change(successor)) => {
                 let source = self.requests[0].source.successor(successor, next, servers);

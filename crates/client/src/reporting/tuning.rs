@@ -16,6 +16,9 @@ pub const CERTIFIED_LAG_TICKS: u32 = 20;
 /// A client stays with this many regions for each that it may visit at once. By default that is 1,024, whose
 /// summaries take about half of its thread.
 pub const STAYS_PER_VISIT: usize = 2;
+/// A client that is late makes one visit at a time for so many that it otherwise would. A visit brings blocks
+/// until its answer has been read, so more of them would only make each longer.
+pub const LATE_VISITS_PARTS: usize = 4;
 
 /// However long its rows wait their turn, a batch gets no more than this on top of its timeout.
 pub const TURN_PATIENCE: Duration = Duration::from_secs(300);

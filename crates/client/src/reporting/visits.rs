@@ -11,7 +11,10 @@ use std::collections::BTreeSet;
 
 use baton_protocol::{RegionId, World};
 
-use super::{tracks::Lane, tuning::STAYS_PER_VISIT};
+use super::{
+    tracks::Lane,
+    tuning::{LATE_VISITS_PARTS, STAYS_PER_VISIT},
+};
 use crate::Options;
 
 /// A region's place in the round. Siblings are together, since they share packets and certificates.
@@ -50,9 +53,11 @@ impl Visits {
         &mut self,
         mut waiting: Vec<Lane>,
         under_way: &BTreeSet<RegionId>,
+        is_late: bool,
         world: &World,
     ) -> Vec<Lane> {
-        let room = self.at_once.saturating_sub(under_way.len()).min(waiting.len());
+        let at_once = self.at_once.div_ceil(if is_late { LATE_VISITS_PARTS } else { 1 });
+        let room = at_once.saturating_sub(under_way.len()).min(waiting.len());
         if room == 0 {
             return Vec::new();
         }

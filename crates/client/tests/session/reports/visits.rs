@@ -43,6 +43,19 @@ fn homes_are_read_a_few_at_a_time_and_only_until_they_answer() {
 }
 
 #[test]
+fn a_client_that_reads_late_makes_fewer_visits_at_once() {
+    let mut bench = wide_bench();
+    bench.reads_late_ms = Some(200);
+    let ticket = bench.begin_report(US, fleet(bench.tick()), 0);
+    bench.run_until(|bench| {
+        let read = regions_read(bench);
+        assert!(read.iter().filter(|it| **it != WEST).count() <= VISITS / 2, "{read:?}");
+        bench.last_word(ticket).is_some()
+    });
+    assert_eq!(counts(bench.tally(ticket)), [200, 0, 0]);
+}
+
+#[test]
 fn homes_that_have_halted_hold_up_no_others() {
     let mut bench = wide_bench();
     let halted = RegionId(2)..RegionId(12);
