@@ -36,6 +36,8 @@ The machine was shared with builds. These are single runs, in turn, and the chan
 | unanswered at the end, of 750,000 | all | 0 |
 | MB/s that it read | 2.7 | 1.3 to 1.8 |
 
+With all the CPU that it needs, in three runs each and in turn, the commander took 44, 42 and 43 µs for a command before, and 40, 38 and 41 after. Its p99 was 336, 286 and 501 ms before, and 297, 299 and 309 after.
+
 **Half of the CPU is still too little.** Reading alone takes about 40% of a commander that is on time, whatever it sends. The profile is flat, and mostly cache misses.
 
 ## Work that grew with the world
