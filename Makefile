@@ -126,7 +126,8 @@ test-witness: test-build
 
 # It goes on for as long as its map is open. `make demo STAY=1` goes on until Ctrl-C.
 demo: build
-	target/$(PROFILE)/baton-lab demo $(if $(STAY),--stay)
+	@rm -f target/demo-report.html
+	target/$(PROFILE)/baton-lab demo --html target/demo-report.html $(if $(STAY),--stay)
 
 # The standard scenarios that fit on one machine. Every one is run, whatever became of those before.
 # Those from `field` on imitate links with real packets, and need root: see scenarios/README.md.

@@ -209,6 +209,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [recorders-at-full-size](recorders-at-full-size.md): a large recorder reads in lanes, writes on another thread, and downloads many checkpoints at once.
 - [lithgow](lithgow.md): a real town's evacuation through the gateways, with a liar and a split.
 - [shapes](shapes.md): zones and perimeters are records of their agency, in one of at most eight regions, and a gateway counts who is inside.
+- [sponsors-report](sponsors-report.md): orders are put into words from their effects, and only the longest series go unlisted.
 - [strangers-and-liars](strangers-and-liars.md): a firewall from the cards keeps strangers from servers, and a budget keeps liars from a client's core.
 - [large-worlds-for-operators](large-worlds-for-operators.md): status shows only what is wrong, and regions are loaded on every core.
 - [handoff-figures](handoff-figures.md): the new handoff as a whole, in turn with format 10's release, and what it costs.

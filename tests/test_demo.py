@@ -4,6 +4,7 @@ import re
 import subprocess
 
 import baton
+from lxml import html
 from playwright.sync_api import expect
 
 from conftest import BATON_LAB, MAP, PATIENCE_S, eventually
@@ -12,13 +13,19 @@ VERDICT = "audit: every promise held"
 
 
 def test_with_no_map_and_no_visitor_it_plays_its_faults_and_ends(tmp_path):
-    command = [BATON_LAB, "demo", "--web", tmp_path]
+    command = [BATON_LAB, "demo", "--web", tmp_path, "--html", tmp_path / "report.html"]
     demo = subprocess.run(command, capture_output=True, text=True, timeout=3 * PATIENCE_S)
     assert demo.returncode == 0, demo.stdout + demo.stderr
     assert "runs without one" in demo.stderr
     assert re.search(r"fault 0, kill, .* [1-9]\d* leader changes", demo.stdout)
     assert re.search(r"fault 1, split, .*\n.* healed \d", demo.stdout)
-    assert demo.stdout.splitlines()[-1].startswith(VERDICT)
+    played, _, reported = demo.stdout.partition(f"{tmp_path}/report.html has ")
+    assert played.splitlines()[-1].startswith(VERDICT)
+    assert reported.endswith(f"The report: file://{tmp_path}/report.html\n")
+    report = html.parse(tmp_path / "report.html")
+    assert report.xpath("string(//*[@id='verdict'])").startswith("The audit passed")
+    plots = [report.xpath(f"//*[@id='{it}']//svg") for it in ["zones", "shelters", "others"]]
+    assert list(map(len, plots)) == [4, 2, 1]
 
 
 def test_a_visitor_cannot_break_it(page, tmp_path, request):

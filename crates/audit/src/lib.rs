@@ -38,6 +38,7 @@ mod findings;
 mod happenings;
 mod keys;
 mod log;
+pub mod orders;
 mod owned;
 mod proofs;
 mod recording;

@@ -12,6 +12,7 @@ use crate::{
     digest::Digests,
     happenings::replay_tick,
     log::{Log, Site},
+    orders::{Ordered, orders_of_tick},
     proofs::Input,
     replay::Replay,
     served::{History, Served},
@@ -30,9 +31,11 @@ pub struct Begun {
 }
 
 /// What a region has replayed, for a reader who wants more than its state.
+#[derive(Default)]
 pub struct Trace {
     pub blocks: Vec<CertifiedBlock>,
     pub happenings: Option<Vec<Happening>>,
+    pub orders: Option<Vec<Ordered>>,
 }
 
 #[derive(Default)]
@@ -141,9 +144,14 @@ impl Region {
                 if tick != replay.now().next() {
                     continue;
                 }
-                match self.trace.as_mut().and_then(|trace| trace.happenings.as_mut()) {
-                    Some(happenings) => happenings.extend(replay_tick(replay, self.id, events)),
-                    None => replay.tick(events),
+                match &mut self.trace {
+                    Some(Trace { happenings: Some(happenings), .. }) => {
+                        happenings.extend(replay_tick(replay, self.id, events));
+                    }
+                    Some(Trace { orders: Some(orders), .. }) => {
+                        orders.extend(orders_of_tick(replay, events));
+                    }
+                    _ => replay.tick(events),
                 }
                 header.inspect(|header| replay.check_index(header));
                 if let Some(trace) = &mut self.trace {

@@ -4,12 +4,13 @@ mod cursor;
 
 use std::{collections::BTreeSet, iter, sync::Arc};
 
-use baton_protocol::{CertifiedBlock, EntityId, RegionId, Tick, World};
+use baton_protocol::{CertifiedBlock, EntityId, RegionId, Shapes, Tick, World};
 use cursor::Cursor;
 
 use crate::{
     Branch, Gap, Happening, Owned, Recording, RecordingError, RivalError, Source, Span, Unvouched,
     log::region_list,
+    orders::Ordered,
     recording::Stretch,
     region::{Region, Trace},
     regions::Regions,
@@ -83,6 +84,16 @@ impl<'a> Scene<'a> {
     /// Every entity, by H6, in order of owner.
     pub fn owned(self) -> impl Iterator<Item = Owned<'a>> {
         self.shown.iter().flat_map(move |region| self.owned_by(*region, None))
+    }
+
+    /// What each of its regions keeps.
+    pub fn shapes(self) -> Vec<(RegionId, Shapes)> {
+        let begun = |id: &RegionId| Some((*id, self.regions.all[id.index()].begun.as_ref()?));
+        self.shown
+            .iter()
+            .filter_map(begun)
+            .map(|(id, it)| (id, it.replay.shapes().clone()))
+            .collect()
     }
 
     /// Those of one of its regions, or only those with these ids.
@@ -189,7 +200,7 @@ impl Timeline {
     /// The verified blocks of its regions that end in these ticks, in order of their last tick. Ask for a
     /// few seconds at a time, and for each span after the one before.
     pub fn blocks(&mut self, ticks: Span) -> Result<Vec<CertifiedBlock>, TimelineError> {
-        let traces = self.trace(ticks, false)?.into_iter();
+        let traces = self.trace(ticks, Trace::default)?.into_iter();
         let mut blocks = Vec::from_iter(traces.flat_map(|trace| trace.blocks));
         blocks.sort_by_key(|block| block.header().last_tick);
         Ok(blocks)
@@ -197,10 +208,20 @@ impl Timeline {
 
     /// The same for the events of these ticks, in order of tick and region.
     pub fn happenings(&mut self, ticks: Span) -> Result<Vec<Happening>, TimelineError> {
-        let traces = self.trace(ticks, true)?.into_iter();
+        let blank = || Trace { happenings: Some(Vec::new()), ..Trace::default() };
+        let traces = self.trace(ticks, blank)?.into_iter();
         let mut happenings = Vec::from_iter(traces.flat_map(|trace| trace.happenings).flatten());
         happenings.sort_by_cached_key(|happening| happening.tick);
         Ok(happenings)
+    }
+
+    /// The same for the commands that were applied or rejected. Position reports are not among them.
+    pub fn orders(&mut self, ticks: Span) -> Result<Vec<Ordered>, TimelineError> {
+        let blank = || Trace { orders: Some(Vec::new()), ..Trace::default() };
+        let traces = self.trace(ticks, blank)?.into_iter();
+        let mut orders = Vec::from_iter(traces.flat_map(|trace| trace.orders).flatten());
+        orders.sort_by_cached_key(|order| order.answer.tick);
+        Ok(orders)
     }
 
     /// What a world that goes on from `tick` begins with. The timeline must be of the whole world.
@@ -209,7 +230,7 @@ impl Timeline {
         Ok(Branch::of(&self.take_cursor_at(tick)?.regions.all, tick_hz))
     }
 
-    fn trace(&mut self, ticks: Span, with_happenings: bool) -> Result<Vec<Trace>, TimelineError> {
+    fn trace(&mut self, ticks: Span, blank: fn() -> Trace) -> Result<Vec<Trace>, TimelineError> {
         let last_unbroken = self.stretch_with(ticks.start)?.ticks.end;
         if ticks.end > last_unbroken {
             let next = self.stretches.iter().find(|it| it.ticks.start > last_unbroken);
@@ -217,8 +238,7 @@ impl Timeline {
         }
         let mut cursor = self.take_cursor_at(ticks.start)?;
         for region in &self.shown {
-            let trace = Trace { blocks: Vec::new(), happenings: with_happenings.then(Vec::new) };
-            cursor.regions.all[region.index()].trace = Some(trace);
+            cursor.regions.all[region.index()].trace = Some(blank());
         }
         let end = ticks.end.max(ticks.start);
         cursor.advance(end, |_, _| {})?;

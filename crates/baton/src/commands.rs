@@ -20,6 +20,7 @@ mod orders;
 mod people;
 mod record;
 mod recorders;
+mod report;
 mod send;
 mod serve;
 mod shapes;
@@ -58,6 +59,7 @@ pub enum Command {
     Audit(audit::Audit),
     Custody(custody::Custody),
     Export(export::Export),
+    Report(report::Report),
     Branch(branch::Branch),
     #[command(alias = "enroll")]
     Enrol(enrol::Enrol),
@@ -107,6 +109,7 @@ impl Command {
             Self::Audit(command) => command.run(),
             Self::Custody(command) => command.run(),
             Self::Export(command) => command.run(),
+            Self::Report(command) => command.run(),
             Self::Branch(command) => command.run(),
             Self::Enrol(command) => command.run(),
             Self::Assemble(command) => command.run(),

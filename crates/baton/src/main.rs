@@ -13,6 +13,7 @@ mod loads;
 mod lookup;
 mod monitor;
 mod order;
+mod order_logs;
 mod own_server;
 mod parse;
 mod progress;

@@ -10,7 +10,7 @@ use baton_protocol::{
     AgencyId, Layer, Name, Rect, RegionId, ShapeKey, ShapeRecord, Shapes, Term, Tick, World,
 };
 
-use crate::{Path, Shape, prepared::Prepared, shape::key_of};
+use crate::{Path, Shape, prepared::Prepared};
 
 /// A shape that is in the world.
 pub struct Drawn {
@@ -23,9 +23,8 @@ pub struct Drawn {
 }
 
 impl Drawn {
-    /// `None` for bytes that are no shape of this key, which any agency may have written.
     fn new(world: &World, agency: AgencyId, key: ShapeKey, record: &ShapeRecord) -> Option<Self> {
-        let shape = Shape::decode(&record.bytes).ok().filter(|it| key_of(&it.name) == key)?;
+        let shape = Shape::kept(key, &record.bytes)?;
         let (prepared, folded_name) = (Prepared::new(world, &shape.geometry), folded(&shape.name));
         Some(Self { agency, tick: record.tick, shape, prepared, folded_name })
     }

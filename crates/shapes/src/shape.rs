@@ -46,6 +46,11 @@ impl Shape {
         borsh::to_vec(&(&self.name, &self.class, properties, &self.geometry))
     }
 
+    /// `None` for bytes that are no shape of this key, which any agency may have written.
+    pub fn kept(key: ShapeKey, bytes: &[u8]) -> Option<Self> {
+        Self::decode(bytes).ok().filter(|it| key_of(&it.name) == key)
+    }
+
     pub(crate) fn decode(bytes: &[u8]) -> io::Result<Self> {
         let (name, class, properties, geometry) = borsh::from_slice::<(_, _, String, _)>(bytes)?;
         check_size(&properties)?;

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::{
     output::{Output, exit_code, listed},
-    recording_path::{RecordingPath, cut_short_note},
+    recording_path::{OpenRecording, RecordingPath, cut_short_note},
     view::EditionView,
 };
 
@@ -34,26 +34,18 @@ pub struct Audit {
 }
 
 #[derive(Serialize)]
-struct Audited {
+pub(super) struct Audited {
     world: Hash,
     /// The newest that the reader's folder or the recording has. Later ones may have retired its keys.
     edition: EditionView,
     is_held_to_an_edition: bool,
     #[serde(flatten)]
-    findings: Findings,
+    pub findings: Findings,
 }
 
 impl Audit {
     pub fn run(self) -> Result<ExitCode> {
-        let recording = self.recording.open()?;
-        let findings = audit_recording(recording.world.clone(), recording.source())?;
-        recording.line.erase();
-        let audited = Audited {
-            world: recording.world.id(),
-            edition: EditionView::of(recording.world.edition()),
-            is_held_to_an_edition: self.recording.is_held_to_an_edition(),
-            findings,
-        };
+        let audited = Audited::of(&self.recording, &self.recording.open()?)?;
         self.output.show(&audited)?;
         let is_open = !audited.findings.ok && !audited.findings.shows_a_breach();
         ensure!(!is_open, OutcomeUnknown("the recording cannot be checked in full".into()));
@@ -117,6 +109,17 @@ impl fmt::Display for Audited {
 }
 
 impl Audited {
+    pub(super) fn of(path: &RecordingPath, recording: &OpenRecording) -> Result<Self> {
+        let findings = audit_recording(recording.world.clone(), recording.source())?;
+        recording.line.erase();
+        Ok(Self {
+            world: recording.world.id(),
+            edition: EditionView::of(recording.world.edition()),
+            is_held_to_an_edition: path.is_held_to_an_edition(),
+            findings,
+        })
+    }
+
     fn write_commands(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Findings { commands, coverage, .. } = &self.findings;
         let CommandCounts { acknowledged, rejected, unanswered, lost, unchecked, .. } =

@@ -1,23 +1,16 @@
 //! `baton orders`.
 
-use std::{
-    collections::BTreeMap,
-    fmt,
-    fs::{self, File},
-    io::{BufRead, BufReader, ErrorKind},
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::{collections::BTreeMap, fmt, path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use baton_audit::{Recording, vouched_blocks};
 use baton_gateway::LoggedOrder;
-use baton_protocol::{CommandId, Event, Outcome, RegionId, Rejection, Tick, Verifier, World};
+use baton_protocol::{Event, Outcome, RegionId, Tick, Verifier};
 use serde::Serialize;
-use serde_json::Value;
 
 use crate::{
-    output::{Output, remark, word},
+    order_logs::{command_of, ends_every_copy, in_words, read_logs},
+    output::{Output, word},
     recording_path::{Omissions, RecordingPath},
     tokens_folder::TokensFolder,
     world_path::open_world,
@@ -89,38 +82,6 @@ impl Orders {
     }
 }
 
-/// In the order in which they were given.
-fn read_logs(folder: &Path) -> Result<Vec<LoggedOrder>> {
-    let files = match fs::read_dir(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        files => files.with_context(|| folder.display().to_string())?,
-    };
-    let mut orders = Vec::new();
-    for file in files {
-        let path = file?.path();
-        read_log(&path, &mut orders).with_context(|| path.display().to_string())?;
-    }
-    orders.sort_by(|one, other| one.time.cmp(&other.time));
-    Ok(orders)
-}
-
-fn read_log(path: &Path, orders: &mut Vec<LoggedOrder>) -> Result<()> {
-    let (mut file, mut line) = (BufReader::new(File::open(path)?), Vec::new());
-    for number in 1.. {
-        line.clear();
-        file.read_until(b'\n', &mut line)?;
-        // A line with no end was never synced, so its order was never issued.
-        if !line.ends_with(b"\n") {
-            break;
-        }
-        match serde_json::from_slice(&line) {
-            Ok(order) => orders.push(order),
-            Err(_) => remark(format!("{}: line {number} is damaged, and left out", path.display())),
-        }
-    }
-    Ok(())
-}
-
 fn find_answers(recording: &Recording, orders: &mut [Row]) -> Result<()> {
     let (blocks, world) = (vouched_blocks(recording)?, recording.world());
     let by_id = |(place, row): (usize, &Row)| Some((command_of(world, &row.logged)?, place));
@@ -143,17 +104,11 @@ fn find_answers(recording: &Recording, orders: &mut [Row]) -> Result<()> {
     Ok(())
 }
 
-fn command_of(world: &World, order: &LoggedOrder) -> Option<CommandId> {
-    order.command(world.edition().agency_named(&order.agency)?)
-}
-
 /// A command may be answered for several copies, of which one at most takes effect.
 fn weight(outcome: Option<Outcome>) -> u8 {
     match outcome {
         Some(Outcome::Applied(_)) => 2,
-        // These end one copy, and say nothing of the others.
-        Some(Outcome::Rejected(Rejection::Replayed | Rejection::Expired)) => 0,
-        Some(Outcome::Rejected(_)) => 1,
+        Some(Outcome::Rejected(why)) => ends_every_copy(why).into(),
         Some(Outcome::TryAgain(_)) | None => 0,
     }
 }
@@ -178,19 +133,4 @@ impl fmt::Display for Account {
         }
         self.omissions.iter().try_for_each(|it| it.fmt(f))
     }
-}
-
-/// Its JSON with fewer signs, and without what was left out.
-fn in_words(value: &Value) -> String {
-    let is_given =
-        |it: &Value| !(it.is_null() || it == "" || it.as_array().is_some_and(Vec::is_empty));
-    let parts = match value {
-        Value::Object(fields) => {
-            let given = fields.iter().filter(|(_, it)| is_given(it));
-            given.map(|(name, it)| format!("{name} {}", in_words(it)).trim_end().into()).collect()
-        }
-        Value::Array(items) => items.iter().map(in_words).collect(),
-        other => vec![other.to_string()],
-    };
-    parts.join(", ")
 }

@@ -1,8 +1,11 @@
 //! `baton-lab demo`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::{self, Path, PathBuf},
+    process::{Command, ExitCode},
+};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use baton_drill::run;
 
 use crate::{
@@ -29,19 +32,38 @@ pub struct Demo {
     /// Go on until Ctrl-C, even with nobody watching
     #[arg(long)]
     stay: bool,
+    /// End by writing the report of `baton report` to this file
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
     #[command(flatten)]
     baton: BatonPath,
 }
 
 impl Demo {
     pub fn run(self) -> Result<ExitCode> {
-        let Self { web, port, stay, baton } = self;
+        let Self { web, port, stay, html, baton } = self;
+        if let Some(file) = &html {
+            ensure!(!file.exists(), "{} exists already, and is left as it is", file.display());
+        }
         let baton = baton.find()?;
         let has_map = web.as_ref().map_or_else(run::has_map, |it| it.join("index.html").is_file());
         if !has_map {
             eprintln!("the map is not built, so the demo runs without one");
         }
-        let demo = run::Demo { baton, has_map, web, port, stay };
-        Ok(conclude(&run::run_demo(&demo, &*stop::flag()?)?))
+        let scratch = tempfile::Builder::new().prefix("baton-demo-").tempdir()?;
+        let record = html.is_some().then(|| scratch.path().join("kept"));
+        let demo = run::Demo { baton, has_map, web, port, stay, record };
+        let verdict = conclude(&run::run_demo(&demo, &*stop::flag()?)?);
+        if let Some((recording, file)) = demo.record.zip(html) {
+            write_report(demo.baton.path(), &recording, &path::absolute(file)?)?;
+        }
+        Ok(verdict)
     }
+}
+
+fn write_report(baton: &Path, recording: &Path, file: &Path) -> Result<()> {
+    let mut command = Command::new(baton);
+    let ended = command.args(["report", "--its-own-world"]).args([recording, file]).status()?;
+    ensure!(ended.success(), "the report could not be written");
+    Ok(baton_console::output::say(format_args!("\n    The report: file://{}", file.display()))?)
 }

@@ -38,7 +38,7 @@ impl Town {
         });
         let refuges = REFUGE_NAMES.into_iter().zip(REFUGES).map(|(name, (_, field))| {
             let ring = self.degrees(projection, field.outline());
-            feature(json!({"name": name, "class": "refuge"}), "Polygon", json!([ring]))
+            feature(json!({"name": name, "class": "shelter"}), "Polygon", json!([ring]))
         });
         let road = self.degrees(projection, (32..=39).map(|column| place([column, HIGHWAY_ROW])));
         let closure = feature(

@@ -27,7 +27,7 @@ use baton_setup::Projection;
 use routes::{Board, Conclusion};
 use surveyor::Surveyor;
 
-use super::{Baton, Director, Phase, Progress, Venue, now_us, play};
+use super::{Baton, Director, Phase, Progress, Venue, now_us, play, recorder};
 use crate::{
     Draft, Stage,
     clients::Clients,
@@ -55,6 +55,8 @@ pub struct Demo {
     pub port: Option<u16>,
     /// Whether to go on with nobody watching.
     pub stay: bool,
+    /// Where to keep what the clients sent and received.
+    pub record: Option<PathBuf>,
 }
 
 /// During the scenario, `stop` abandons the run. After it, `stop` ends the run with its audit.
@@ -68,9 +70,10 @@ pub fn run_demo(demo: &Demo, stop: &AtomicBool) -> Result<Report> {
     let (stage, genesis) =
         venue.set_up(root.path(), || Draft::with_extras(scenario, &town.entities, |_| true))?;
     let stage = &stage;
+    let recorder = recorder(stage, demo.record.as_deref())?;
     let fleet = venue.fleet(stage, &demo.baton, root.path())?;
     let director = Director::new(stage, Some(fleet), i64::MIN)?;
-    let clients = Clients::start(stage, genesis, None, Vec::new())?;
+    let clients = Clients::start(stage, genesis, recorder, Vec::new())?;
 
     let board = Board::default();
     let tokens = root.path().join("tokens");

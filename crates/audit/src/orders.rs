@@ -1,0 +1,35 @@
+//! The commands of a recording. Blocks do not say what was ordered, so each is known by what it did.
+
+use std::mem;
+
+use baton_protocol::{Entity, Event, Status};
+use rustc_hash::FxHashMap;
+
+pub use crate::effect::{Answer, Effect, Guests};
+use crate::replay::Replay;
+
+pub struct Ordered {
+    pub answer: Answer,
+    /// The entity that it was applied to, at the end of that tick or as it left the region.
+    pub subject: Option<Entity>,
+    /// The vehicle that this entity has boarded or left.
+    pub vehicle: Option<Entity>,
+}
+
+/// Replays one tick, and returns the commands that it answered for good.
+pub(crate) fn orders_of_tick(replay: &mut Replay, events: Vec<Event>) -> Vec<Ordered> {
+    let leavers = replay.tick_with_leavers(events);
+    let answers = mem::take(&mut replay.facts.answers);
+    let leavers = FxHashMap::from_iter(leavers.iter().map(|entity| (entity.id, entity)));
+    let find = |id| replay.find(id).or(leavers.get(&id).copied()).cloned();
+    let carrier = |it: &Entity| if let Status::Aboard(id) = it.status { Some(id) } else { None };
+    let ordered = |answer: Answer| {
+        let effect = answer.result.as_ref().ok();
+        let vehicle = match effect {
+            Some(Effect::Changed(pair, _)) => pair.iter().find_map(carrier).and_then(find),
+            _ => None,
+        };
+        Ordered { subject: effect.and_then(Effect::entity).and_then(find), vehicle, answer }
+    };
+    answers.into_iter().map(ordered).collect()
+}
