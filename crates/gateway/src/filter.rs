@@ -113,6 +113,11 @@ impl Filter {
         !self.label.is_empty()
     }
 
+    pub fn is_by_class_and_area(&self) -> bool {
+        let Self { id, label, hidden_keys, vicinity, .. } = self;
+        id.is_none() && label.is_empty() && hidden_keys.is_none() && vicinity.is_none()
+    }
+
     /// It passes only entities with one of these names, if there are any.
     pub fn names(&self) -> &[Name] {
         &self.label.names

@@ -201,11 +201,7 @@ impl Screens {
         let exactly_at =
             stands_still.then(|| Vec::from_iter(picture.views(filter).map(View::tick)));
         let counted = self.hash(&encode(&(&loaded, (turn(COUNT_S), exactly_at))));
-        let passed = self.counts.get_with(counted, || {
-            let mut passed = 0;
-            picture.visit_passing(filter, |_| passed += 1);
-            passed
-        });
+        let passed = self.counts.get_with(counted, || picture.count(filter));
         let size = (passed as f64).log(SAMPLE_GROWTH) as u32;
         // A sample for each region that loads would take the cores that loading needs.
         let key = self.hash(&encode(&(turn(SAMPLE_S), size, loaded == filter.regions)));

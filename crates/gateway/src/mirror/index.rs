@@ -76,6 +76,21 @@ impl Cells {
         Self { min: cell(area.min), max: cell(area.max) }
     }
 
+    /// Those of the area's cells that it covers wholly.
+    fn inside(self, area: Rect, bounds: Rect) -> Option<Self> {
+        let low = |n: usize, is_cut: bool| self.min[n].checked_add(is_cut.into());
+        let high = |n: usize, is_cut: bool| self.max[n].checked_sub(is_cut.into());
+        Some(Self {
+            min: [low(0, area.min.x > bounds.min.x)?, low(1, area.min.y > bounds.min.y)?],
+            max: [high(0, area.max.x < bounds.max.x)?, high(1, area.max.y < bounds.max.y)?],
+        })
+    }
+
+    fn holds(self, other: Self) -> bool {
+        let along = |n: usize| (self.min[n] <= other.min[n]) & (other.max[n] <= self.max[n]);
+        along(0) & along(1)
+    }
+
     /// It does not branch, since each of the four tests alone is a toss-up.
     pub fn meets(self, other: Self) -> bool {
         let along = |n: usize| (self.min[n] <= other.max[n]) & (other.min[n] <= self.max[n]);
@@ -142,13 +157,24 @@ impl Index {
     }
 
     /// Visits every row that may pass the filter, and few others.
-    pub fn select(&self, filter: &Filter, mut visit: impl FnMut(&Row)) {
+    /// It first offers `take` each row that passes for all of its leg, and leaves out those that are taken. That
+    /// costs far less than a visit, since their entities need not be fetched.
+    pub fn select(
+        &self,
+        filter: &Filter,
+        mut take: impl FnMut(&Row) -> bool,
+        mut visit: impl FnMut(&Row),
+    ) {
         if let Some(id) = filter.id {
             return self.get(id).into_iter().for_each(visit);
         }
         let area = Cells::of(filter.area, self.bounds);
+        let inside =
+            area.inside(filter.area, self.bounds).filter(|_| filter.is_by_class_and_area());
         for (_, shelf) in self.shelves.iter().filter(|(class, _)| filter.wants(**class)) {
             let near = shelf.boxes.iter().zip(&shelf.rows).filter(|(cells, _)| cells.meets(area));
+            let near = near
+                .filter(|(cells, row)| !(inside.is_some_and(|it| it.holds(**cells)) && take(row)));
             let near = Vec::from_iter(near.map(|(_, row)| row));
             for (place, row) in near.iter().enumerate() {
                 near.get(place + PREFETCHED_ROWS).inspect(|later| prefetch(&*later.entity));

@@ -108,14 +108,32 @@ impl View {
     }
 
     /// The same, without copies. The region's feed waits meanwhile.
-    pub fn visit_rows(&self, filter: &Filter, mut visit: impl FnMut(&Row)) {
+    pub fn visit_rows(&self, filter: &Filter, visit: impl FnMut(&Row)) {
+        self.select(filter, |_| false, visit);
+    }
+
+    /// How many live entities pass the filter.
+    pub fn count(&self, filter: &Filter) -> usize {
+        let (mut taken, mut visited) = (0, 0);
+        let take = |row: &Row| {
+            taken += usize::from(row.since <= self.tick());
+            true
+        };
+        self.select(filter, take, |row| {
+            visited += usize::from(filter.covers(self.reckoning.position(row.carrier())));
+        });
+        taken + visited
+    }
+
+    /// See [`Index::select`](super::index::Index::select). `take` may be offered rows of later ticks.
+    fn select(&self, filter: &Filter, take: impl FnMut(&Row) -> bool, mut visit: impl FnMut(&Row)) {
         let sheet = self.sheet.read();
         let mut offer = |row: &Row| {
             if row.since <= self.tick() && filter.admits(&row.entity) {
                 visit(row);
             }
         };
-        sheet.index.select(filter, &mut offer);
+        sheet.index.select(filter, take, &mut offer);
         let later = sheet.pages.between(self.tick(), Tick::NEVER).expect("we hold our page");
         let changes = later.flat_map(|page| page.changes(filter));
         changes.filter_map(|change| change.before.as_ref()).for_each(offer);

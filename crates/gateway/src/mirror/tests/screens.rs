@@ -190,6 +190,22 @@ fn a_page_that_is_sent_changes_draws_what_a_whole_view_has() {
 }
 
 #[test]
+fn a_count_by_boxes_is_that_of_a_visit_to_each() {
+    let dice = &mut Dice::seed_from_u64(0);
+    let history = play_in(crowd_of(60, Quotas::LIFTED.motion_bytes_per_s), dice);
+    let world = &history.fixture.world;
+    let mut viewer = Viewer::new(world);
+    with_stalls(&history, dice, |picture, dice| {
+        for _ in 0..20 {
+            let mut visited = 0;
+            picture.visit_passing(&viewer.filter, |_| visited += 1);
+            assert_eq!(picture.count(&viewer.filter), visited, "at tick {}", picture.tick());
+            viewer.move_camera(world, dice);
+        }
+    });
+}
+
+#[test]
 fn a_page_whose_sample_changes_draws_what_a_new_page_would() {
     for seed in 0..6 {
         let dice = &mut Dice::seed_from_u64(seed);
