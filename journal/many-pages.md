@@ -58,3 +58,45 @@ Probably changes cost in proportion to the time that they span, so a longer wait
 ## Tests that changed
 
 The survey's test of news now joins the two parts of an answer, and also names a region twice and one that does not exist. Two tests of the surveyor follow its fields' new names. Their assertions are the same.
+
+## What the profile showed
+
+The changes above left a view at 7.6 s. A second run at full size, of 120 s with no fault, was profiled. A view took 6.2 s, a page got one every 7 s, and 97% of them were stale.
+
+**What the pages need.** The 400 that show entities cover about 1,350 regions with 13 million entities, which change about a million times a second, *est.* The gateway took in 18 MB/s for that.
+Its lanes had 0.9 cores and its mirror 1.2. About three cores drew whole views and samples. The host, its network and the imitated pages left the gateway 5.2 of the 8.
+
+| cause | how we knew | change |
+| --- | --- | --- |
+| The lanes were starved, so the mirror was over half a second late. | 25 threads were ready, and each lane had 22% of a core, which is just its equal share. | Drawing has threads of its own at nice +5, and half as many turns. |
+| A page that waited lost its changes. | A region keeps about 5 s of them. Whole tables and their compression led the profile. | A request has a bookmark in each region from when it comes, within the leeway that late watches have. |
+| Every page waited for the slowest of all regions. | From the code: a region that once took 200 ms sent its pages to a roll call that any other could hold for a second. | Each set of regions has its own answer. The servers are still asked once a frame. |
+| A screen was sampled again for each region that loaded. | From the code. | Only for the last, or when its count has grown by up to a quarter. |
+| A tile fetched both entities of every change in its region, and then each again for every column. | The profile. | A change has two boxes of four bytes, and a tile copies what it sends. |
+| Each answer's deflater was new pages from the system. | The kernel had a third of the serving threads' time. | Each thread keeps one. |
+| Each event walked a B-tree. | 30% of the mirror's time. | A hash table, whose entries are fetched side by side. |
+| A count fetched every entity on the screen. | The profile under overload. | Those whose boxes are inside are only counted. |
+
+**Wrong guesses.** I expected the roll calls to fill the client's main thread, which had a tenth of a core. I also suspected that they waited behind downloads at the servers, but a download holds them for only 50 ms.
+
+**The price of a tick for each set of regions** is that pages of different sets share no tiles. Few did: a town's screen seldom holds a whole region, and each district has its own sample. That was reasoned and not counted.
+
+From `lab.readers.whole --share 0.25 --parts pages`, with 15 to 20 s to load, and timed for 12 or 15 s. Each row is one run on a busy machine, and the changes were not timed apart.
+
+| pages, cores | | cores used | of them serving and drawing | view, ms | stale | refused |
+| --- | --- | --- | --- | --- | --- | --- |
+| 125, 4 | before | 1.83, and 1.42 in two runs on 8 cores | 1.10, and 0.84 | 135, 333 | 0 | 0 |
+| | without the nice threads, the hash table and the count | 1.30 | 0.65 | 93, 353 | 0 | 0 |
+| 250, 2 | before | 1.99 | 1.60 | 3,324, 6,970 | 603 of 703, and 316 lacked a region | 0 |
+| | after | 1.98 | 1.32 | **9,390, 10,850** | 41 of 234, and 79 lacked a region | 72 |
+| 350, 2 | without the count | 1.99 | 1.31 | **7,388, 10,967** | 0 | 75 |
+
+**An overloaded gateway still has slow views.** The runs on two cores have two or three times the pages for each core that we aim at, and their pages were still getting their first whole views, at about 70 ms each.
+The mirror now keeps up, and the other routes take under 100 ms. But views get only what is left, so fewer are answered than before, some are refused, and 8 of 13 and 3 of 18 pages could not be checked, against 9 of 13.
+A view that has waited still lacks the regions that loaded meanwhile, so its page may queue a second time. And a page's samples and changes cost the same for each second that it is open, however seldom it asks.
+Less takes a sample that is kept up by its changes, or smaller samples under load.
+
+**Two more things are left.** A survey waits up to a second for the slowest of 800 servers, and the next begins only then. And those who cross into a stale region are listed afresh in each view, which costs more the later it is.
+
+**The check of pages** asked for its snapshots after the run, and needed a view that was not stale, which 22 of 26 pages never had. It now asks during the run. Places are compared as before.
+A sample had to be within 5% of the limit. It may now also follow its crowd's change since one of the counts of the last 35 s, as the product's rule has it. In a steady crowd that is the same bound.

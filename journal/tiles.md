@@ -20,7 +20,7 @@ Only the last was built. The mirror already keeps each region's last ticks, with
 - **A new leg is given from where the last had got to,** which is nearly always two zeros.
 - **Those who are crossing are sent whole each time,** because who owns them depends on two regions. They are few, except in a stampede.
 - **All pages get the same tick,** from one roll call every 250 ms. Otherwise no two would need the same changes, and 2,000 roll calls a second would load the thread that sends commands.
-  At first a region whose servers were slow to answer held every page back, for up to a second each time. Pages that show a region which took over 200 ms now share a second, patient roll call.
+  At first a region whose servers were slow to answer held every page back, for up to a second each time. Each set of regions [now has its own answer](many-pages.md#what-the-profile-showed).
 - **Names come with the entities,** so the page no longer asks for them.
 - **The page pays.** Making a view of 45,000 from their legs takes it 12 ms in Node, four times a second.
 

@@ -506,6 +506,7 @@ open at format 10.
 - [G1852](G1852-a-large-map-downloaded-its-world.md): The map of a large world downloaded every entity
 - [G1853](G1853-a-density-moved-entities-over-a-line.md): A density counted an entity in the next cell
 - [G1854](G1854-a-running-density-mixes-ticks.md): A density of a running world could mix ticks
+- [G2080](G2080-map-pages-starved-the-mirror.md): Many map pages starved the mirror, and nearly every view was stale
 - [G2143](G2143-a-wait-for-an-entity-that-laps-elsewhere.md): A command waited for 100 ticks where its entity no longer came
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
@@ -995,6 +996,7 @@ open at format 10.
 - [T1104](T1104-a-settled-row-had-a-false-wall-time.md): A row that was settled from a recording had a false wall time
 - [T1105](T1105-a-change-of-key-gave-up-rows.md): A change of key ended the rows under way as unknown
 - [T1291](T1291-a-name-depended-on-how-it-was-saved.md): A world's id depended on how a name's accents and spaces were saved
+- [T2081](T2081-words-on-a-stale-region-passed-for-a-truck.md): The words on a stale region passed for a truck in the map's tests
 - [U1380](U1380-a-new-servers-disk-outside-the-folder.md): An upgrade did not wait for a new server whose disk is outside the folder
 - [W1](W1-witness-passed-unchecked.md): The witness passed records that it had not checked
 - [W2](W2-outsider-missed-a-liar.md): The outsider excused a proven liar for too long
