@@ -1,22 +1,20 @@
 """Prints the crossings that a border carries against those that it is offered.
 
-    taskset -c 0-3 python3 lab/suite/load_curve.py --f 2 20000 40000 80000 160000
+    taskset -c 0-3 python3 -m lab.suite.load_curve --f 2 20000 40000 80000 160000
 
 Give it too few cores. The same crowd comes to the border at each rate in turn, and the rate that
 is carried counts until its last handoff. It exits with 1 if more load carries over a tenth less.
 """
 
 import argparse
-import json
-import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
+from lab.suite.curves import LAB, play
+
 CROWD = 480_000
 # A small copy of the scenario's world, so that the crowd is most of its work.
-WORLD = {
+WORLD: dict[str, object] = {
     "warmup_s": 3,
     "world.regions": [10, 6],
     "world.agencies": 14,
@@ -39,14 +37,7 @@ def carried(lab: Path, f: int, offered: int) -> float:
     for_s = CROWD / offered
     crowd = {"stampede.0.per_s": offered, "stampede.0.for_s": for_s}
     settings = WORLD | crowd | {"world.f": f, "duration_s": for_s + 2}
-    with tempfile.TemporaryDirectory() as folder:
-        path = Path(folder, "report.json")
-        command = [str(lab), "run", str(ROOT / "scenarios/one-border.toml"), "--report", str(path)]
-        command += [f"--set={key}={value}" for key, value in settings.items()]
-        run = subprocess.run(command, capture_output=True, text=True, check=False)
-        if run.returncode != 0:
-            sys.exit(f"the run at {offered} a second failed:\n{run.stderr}{run.stdout}")
-        report = json.loads(path.read_text())
+    report = play("one-border", settings, lab)
     handoff, lag = report["stampede_handoff_ms"], report["stampede_bystander_tick_lag_ms"]
     rate: float = handoff["count"] / (for_s + handoff["max"] / 1000)
     print(f"| {offered:,} | {rate:,.0f} | {handoff['p99']:,.0f} | {lag['p99']:,.0f} |", flush=True)
@@ -59,7 +50,7 @@ def main() -> None:
     )
     parser.add_argument("offered", type=int, nargs="+", help="crossings a second")
     parser.add_argument("--f", type=int, default=1, help="groups have 3f+1 servers")
-    parser.add_argument("--lab", type=Path, default=ROOT / "target/release/baton-lab")
+    parser.add_argument("--lab", type=Path, default=LAB)
     args = parser.parse_args()
     print("| offered | carried | p99 handoff, ms | bystanders' p99 lag, ms |")
     print("| --- | --- | --- | --- |")
