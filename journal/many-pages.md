@@ -91,7 +91,14 @@ From `lab.readers.whole --share 0.25 --parts pages`, with 15 to 20 s to load, an
 | | after | 1.98 | 1.32 | **9,390, 10,850** | 41 of 234, and 79 lacked a region | 72 |
 | 350, 2 | without the count | 1.99 | 1.31 | **7,388, 10,967** | 0 | 75 |
 
-**An overloaded gateway still has slow views.** The runs on two cores have two or three times the pages for each core that we aim at, and their pages were still getting their first whole views, at about 70 ms each.
+With 60 s to load, the old gateway shows the collapse of the full size, and the new one recovers:
+
+| 250 pages, 2 cores | view, ms | views answered | stale | refused | pages checked | status, ms | peak MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 10,302, 14,214 | 174 | 174 | 113 | 0 of 13 | 51, 637 | 1,657 |
+| after | 1,312, 2,583 | 2,157 | 0 | 0 | 13 of 13 | 2, 29 | 1,280 |
+
+**An overloaded gateway is still slow while many pages open.** The first table's runs on two cores have two or three times the pages for each core that we aim at, and their pages were still getting their first whole views, at about 70 ms each.
 The mirror now keeps up, and the other routes take under 100 ms. But views get only what is left, so fewer are answered than before, some are refused, and 8 of 13 and 3 of 18 pages could not be checked, against 9 of 13.
 A view that has waited still lacks the regions that loaded meanwhile, so its page may queue a second time. And a page's samples and changes cost the same for each second that it is open, however seldom it asks.
 Less takes a sample that is kept up by its changes, or smaller samples under load.
