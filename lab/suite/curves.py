@@ -16,7 +16,7 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 LAB = ROOT / "target/release/baton-lab"
-# For each curve: its scenario, the key that varies, its other settings, and the handoffs that count.
+# Each has a scenario, the key that varies, other settings, and the handoffs that count.
 CURVES: dict[str, tuple[str, str, dict[str, object], str]] = {
     "distance": ("field", "network.rtt_ms", {"duration_s": 10}, "handoff_ms"),
     "load": (
