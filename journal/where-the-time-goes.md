@@ -70,6 +70,10 @@ What do the calm, the peak and the five minutes with reports, recorders and page
 
 Why do the recorders, the pages' gateway, the feeders and the judge fall behind? One machine cannot give them 200 distant, busy groups to read. So a short cut of the five minutes is played with a profiler on each kind of machine.
 
+## A seventh question
+
+Those four have been mended on one machine. Do the five minutes now get a verdict? And how does the new code compare with `e46d6d56` when both are played in turn on the same hosts, which differ too much for any other comparison?
+
 ## After the changes
 
 Each column is one audited run, counted as above by [`lab/rehearsal`](../lab/rehearsal/README.md), and every command was answered. `8fe805de` was built with no LTO, and `71648103` with the profile `dist`.
