@@ -34,7 +34,7 @@ Only the last was built.
 - The manual said "The mirror's regions are `live`". That cannot hold beside regions that are not, so it now holds only if the mirror has all of the grid's regions.
 
 A release into a region that the grid lacks has no known verdict, so it counts at its source's border, as [G160](bugs/G160-density-without-those-crossing.md) requires.
-If that region has passed it on to another of the grid's before the source has heard, it counts twice. That needs a box with a corner there, or a region that is `loading`.
+If that region has passed it on to another of the grid's before the source has heard, it counted twice ([G2020](bugs/G2020-counted-twice-through-a-corner.md)). Ids now settle that, but certified squares have none ([G2021](bugs/G2021-squares-beside-a-loading-region.md)).
 
 ## The pause
 

@@ -23,6 +23,7 @@ open at format 10.
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
 - [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
+- [G2021](G2021-squares-beside-a-loading-region.md): Certified squares can count twice one who has crossed through a region that is loading
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
@@ -506,6 +507,7 @@ open at format 10.
 - [G1852](G1852-a-large-map-downloaded-its-world.md): The map of a large world downloaded every entity
 - [G1853](G1853-a-density-moved-entities-over-a-line.md): A density counted an entity in the next cell
 - [G1854](G1854-a-running-density-mixes-ticks.md): A density of a running world could mix ticks
+- [G2020](G2020-counted-twice-through-a-corner.md): A density counted twice one who had crossed through a region that it lacked
 - [G2080](G2080-map-pages-starved-the-mirror.md): Many map pages starved the mirror, and nearly every view was stale
 - [G2143](G2143-a-wait-for-an-entity-that-laps-elsewhere.md): A command waited for 100 ticks where its entity no longer came
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client

@@ -117,22 +117,23 @@ impl Density {
         let cells = || vec![0; (columns * rows) as usize];
         let (mut counts, mut fire, mut regions, mut loading) = (cells(), cells(), vec![], vec![]);
         let side = grid.square_side();
+        let mut add = |kind, point, entities: i32| {
+            if let Some(cell) = grid.cell_at(point).filter(|_| filter.kinds.contains(kind)) {
+                let sum: &mut u32 =
+                    &mut (if kind == Kind::Fire { &mut fire } else { &mut counts })[cell];
+                *sum = sum.saturating_add_signed(entities);
+            }
+        };
         for region in filter.regions.iter().copied() {
             let Some(count) = all.get(&region) else {
                 loading.push(region);
                 continue;
             };
-            let mut add = |kind, point, entities: i32| {
-                if let Some(cell) = grid.cell_at(point).filter(|_| filter.kinds.contains(kind)) {
-                    let sum: &mut u32 =
-                        &mut (if kind == Kind::Fire { &mut fire } else { &mut counts })[cell];
-                    *sum = sum.saturating_add_signed(entities);
-                }
-            };
             count.visit(side, |kind, point, entities| add(kind, point, entities as i32));
             count.taken(region, all).for_each(|(kind, point)| add(kind, point, -1));
             regions.push(Source { region, tick: count.tick, live: false });
         }
+        Count::passed_on(&filter.regions, all).into_iter().for_each(|(kind, at)| add(kind, at, -1));
         let (bbox_m, bbox) = ([min.x, min.y, max.x, max.y].map(metres), [west, south, east, north]);
         Self { bbox_m, bbox, columns, rows, counts, fire, regions, loading }
     }

@@ -1,9 +1,10 @@
-//! Where one region's entities were at one tick, in eight bytes each.
+//! Where one region's entities were at one tick, in eight bytes each, and eight more for one that has travelled.
 
 use std::sync::OnceLock;
 
 use baton_client::Verdicts;
-use baton_protocol::{Kind, Kinds, Point, Rect, RegionId, Tick};
+use baton_protocol::{Entity, EntityId, Kind, Kinds, Point, Rect, RegionId, Tick};
+use rustc_hash::FxHashMap;
 
 use super::{Counts, Grid};
 use crate::{
@@ -29,10 +30,30 @@ pub struct Count {
     pub closed: Kinds,
     bounds: Rect,
     pub dots: Vec<Dot>,
-    /// Those of the dots that are released, each with its destination and its release's number.
-    released: Vec<(RegionId, u64, Dot)>,
+    /// Those of the dots that are released.
+    released: Vec<Release>,
+    /// The live ones that may have come through a region from another, which still has them as released.
+    travelled: Vec<EntityId>,
     verdicts: Verdicts,
     sums: [OnceLock<Vec<Sum>>; LEVELS],
+}
+
+struct Release {
+    to: RegionId,
+    number: u64,
+    id: EntityId,
+    hops: u32,
+    dot: Dot,
+}
+
+impl Release {
+    fn new((to, number): (RegionId, u64), entity: &Entity, dot: Dot) -> Self {
+        Self { to, number, id: entity.id, hops: entity.hops, dot }
+    }
+}
+
+fn id_if_travelled(entity: &Entity) -> Option<EntityId> {
+    (entity.hops >= 2).then_some(entity.id)
 }
 
 fn dot(bounds: Rect, kind: Kind, point: Point) -> Dot {
@@ -52,14 +73,15 @@ impl Count {
         let here = mirror.entities().chain(mirror.set_aside());
         let here = here.map(|entity| (entity.kind, mirror.position(entity)));
         let released = Vec::from_iter(mirror.frozen().flat_map(|frozen| {
-            let at = mirror.frozen_position(frozen);
-            frozen.members().map(move |it| (frozen.to, frozen.number, dot(bounds, it.kind, at)))
+            let (at, release) = (mirror.frozen_position(frozen), (frozen.to, frozen.number));
+            frozen.members().map(move |it| Release::new(release, it, dot(bounds, it.kind, at)))
         }));
         let here = here.map(|(kind, point)| dot(bounds, kind, point));
-        let dots = here.chain(released.iter().map(|(.., dot)| *dot)).collect();
+        let dots = here.chain(released.iter().map(|it| it.dot)).collect();
+        let travelled = mirror.unsorted().filter_map(id_if_travelled).collect();
         let (verdicts, sums) = (verdicts.clone(), Default::default());
         let (tick, live, closed) = (mirror.tick(), mirror.unsorted().len(), mirror.closed());
-        Self { tick, live, closed, bounds, dots, released, verdicts, sums }
+        Self { tick, live, closed, bounds, dots, released, travelled, verdicts, sums }
     }
 
     /// For each region that the picture has, the entities that it owns. The filter must pass them all.
@@ -72,12 +94,15 @@ impl Count {
             let (tick, closed) = (view.tick(), view.closed());
             let mut crossing = picture.crossing(view, everything);
             crossing.retain(|it| everything.passes(&it.seen));
-            let released =
-                Vec::from_iter(crossing.iter().map(|it| {
-                    (it.to, it.number, dot(bounds, it.seen.entity.kind, it.seen.position))
-                }));
+            let released = Vec::from_iter(crossing.iter().map(|it| {
+                let entity = &it.seen.entity;
+                Release::new((it.to, it.number), entity, dot(bounds, entity.kind, it.seen.position))
+            }));
+            let mut travelled = Vec::new();
+            view.visit_rows(everything, |row| travelled.extend(id_if_travelled(&row.entity)));
             let (verdicts, sums) = (view.verdicts().clone(), Default::default());
-            let count = Self { tick, live, closed, bounds, dots, released, verdicts, sums };
+            let count =
+                Self { tick, live, closed, bounds, dots, released, travelled, verdicts, sums };
             (region, count.into())
         });
         counts.collect()
@@ -94,10 +119,28 @@ impl Count {
 
     /// H6: those that it visits although another of these counts, which are of its tick, has accepted them.
     pub fn taken(&self, region: RegionId, all: &Counts) -> impl Iterator<Item = (Kind, Point)> {
-        let taken = self.released.iter().filter(move |(to, number, _)| {
-            all.get(to).is_some_and(|it| it.verdicts.has_accepted(region, *number))
+        let taken = self.released.iter().filter(move |it| {
+            all.get(&it.to).is_some_and(|there| there.verdicts.has_accepted(region, it.number))
         });
-        taken.map(|(.., dot)| place_of(*dot))
+        taken.map(|it| place_of(it.dot))
+    }
+
+    /// Those that these regions' counts visit although they have passed through a region with no count, and so one
+    /// of the counts has a later copy.
+    pub fn passed_on(regions: &[RegionId], all: &Counts) -> Vec<(Kind, Point)> {
+        let released = regions.iter().filter_map(|it| all.get(it)).flat_map(|it| &it.released);
+        let undecided = Vec::from_iter(released.filter(|it| !all.contains_key(&it.to)));
+        let mut most_hops = FxHashMap::from_iter(undecided.iter().map(|it| (it.id, 0)));
+        for count in all.values().filter(|_| !undecided.is_empty()) {
+            let live = count.travelled.iter().map(|id| (*id, u32::MAX));
+            for (id, hops) in live.chain(count.released.iter().map(|it| (it.id, it.hops))) {
+                if let Some(most) = most_hops.get_mut(&id) {
+                    *most = hops.max(*most);
+                }
+            }
+        }
+        let passed = undecided.iter().filter(|it| it.hops < most_hops[&it.id]);
+        passed.map(|it| place_of(it.dot)).collect()
     }
 
     fn places(&self) -> impl Iterator<Item = (Kind, Point)> {

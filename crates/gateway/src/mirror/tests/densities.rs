@@ -1,6 +1,6 @@
 //! The density of a world in which many are crossing at any tick.
 
-use baton_client::RegionCounts;
+use baton_client::{Frozen, RegionCounts};
 
 use super::*;
 use crate::{
@@ -77,6 +77,75 @@ fn regions_that_are_counted_apart_at_one_tick_count_everyone_once() {
         history.owners[at + 1].values().for_each(|(region, _)| owned[region.index()] += 1);
         assert_eq!(density["counts"], serde_json::json!(owned), "at tick {tick}");
     }
+}
+
+/// Holds what `total` makes of every three regions, at each tick, against how many entities those own or have released
+/// to the fourth.
+fn count_without_each_region(total: impl Fn(&World, &[&Ledger], Picture) -> usize, failure: &str) {
+    let mut passed_through = 0;
+    for seed in 0..4 {
+        let history = play(&mut Dice::seed_from_u64(seed));
+        let world = &history.fixture.world;
+        let mut ledgers =
+            Vec::from_iter(world.region_ids().map(|it| Ledger::new(world, history.genesis(it))));
+        let sheets = Vec::from_iter(world.region_ids().map(|it| history.sheet(it)));
+        for (at, tick) in (1..=TICKS).map(Tick).enumerate() {
+            for ((ledger, sheet), blocks) in ledgers.iter_mut().zip(&sheets).zip(&history.blocks) {
+                ledger.apply_until(&blocks[at], tick).unwrap();
+                sheet.write().apply(&blocks[at]).unwrap();
+            }
+            for lacking in world.region_ids() {
+                let rest =
+                    Vec::from_iter(ledgers.iter().filter(|it| it.mirror.region() != lacking));
+                let owners = &history.owners[at + 1];
+                let frozen = rest.iter().flat_map(|it| it.mirror.frozen());
+                let released = Vec::from_iter(frozen.filter(|it| it.to == lacking));
+                let is_counted = |(id, (owner, _)): &(&EntityId, &(RegionId, u32))| {
+                    *owner != lacking || released.iter().any(|it| it.entity.id == **id)
+                };
+                let expected = owners.iter().filter(is_counted).count();
+                let views = sheets.iter().filter_map(|it| View::new(it.clone(), tick));
+                let picture = Picture::new(tick, tick, views.filter(|it| it.region() != lacking));
+                assert_eq!(
+                    total(world, &rest, picture),
+                    expected,
+                    "{failure}: {tick}, without {lacking}"
+                );
+                let is_through = |it: &&&Frozen| owners[&it.entity.id].1 > it.entity.hops + 1;
+                passed_through += released.iter().filter(is_through).count();
+            }
+        }
+    }
+    assert!(passed_through > 10, "only {passed_through} passed through");
+}
+
+#[test]
+fn one_that_has_passed_through_a_region_that_the_grid_lacks_counts_once() {
+    let total = |world: &World, ledgers: &[&Ledger], picture: Picture| {
+        let filter = Filter::all(world);
+        let counts = ledgers.iter().map(|it| (it.mirror.region(), Arc::new(Count::new(it))));
+        let grid = Grid { area: filter.area, columns: 1, rows: 1 };
+        let [played, mirrored] = [counts.collect(), Count::of_each(&picture, &filter)].map(|it| {
+            let density = serde_json::to_value(Density::new(world, &filter, grid, &it)).unwrap();
+            density["counts"][0].as_u64().unwrap() as usize
+        });
+        assert!(mirrored <= played, "the mirror counts one twice");
+        played
+    };
+    count_without_each_region(total, "miscounted");
+}
+
+#[test]
+#[should_panic(expected = "known issue G2021")]
+fn one_that_has_passed_through_a_region_whose_squares_are_lacking_counts_once() {
+    let total = |world: &World, ledgers: &[&Ledger], _| {
+        let count = |it: &Ledger| Arc::new(RegionCounts::count(world, &it.mirror, &it.verdicts));
+        let counts =
+            RegionCounts(ledgers.iter().map(|it| (it.mirror.region(), count(it))).collect());
+        let owned = world.region_ids().filter_map(|it| counts.owned_by(world, it));
+        owned.flat_map(|(_, squares)| squares).flatten().sum::<u32>() as usize
+    };
+    count_without_each_region(total, "known issue G2021");
 }
 
 #[test]
