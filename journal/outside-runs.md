@@ -814,6 +814,19 @@ The records were checked as far as they go. Those of 66009 and 66010 drew no com
 The outsider's test failed once at `fc0e41c`, with "the warm-up is over already". The whole virtual machine had been suspended between the making of a world and its start.
 The kernel's log shows that, and the clients of another world logged a step of 23.4 s in the clock at the same moment. No promise was judged, and nothing was changed.
 
+## The first densities
+
+These runs were made while the check of densities was written. All had no faults.
+
+| code | seed | result |
+| --- | --- | --- |
+| a draft of e8efeb10 | 140000, 30 s | **reported 393 broken** 9 times in 438 densities |
+| with G2020 mended | 1, as in the self-test | **reported 393 broken** 4 times in 278 |
+| the same | 150000, 30 s | held, 334 densities |
+
+Both were errors of the new check. One who has left for a region that the grid lacks counts where it stopped at the border, and the check looked where it was at its release, a tick earlier.
+If it is accepted at once, no export shows that last step. So the check now allows any cell of the source within one tick's travel, for that one count. Both records then hold.
+
 ## Tried by hand, on real processes
 
 | commit | promises | what was done | result |

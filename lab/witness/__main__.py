@@ -99,9 +99,9 @@ def main():
         "--only",
         action="append",
         default=[],
-        choices=[*names, "reports", "quitters"],
+        choices=[*names, "reports", "quitters", "densities"],
         metavar="NAME",
-        help=f"repeatable: {', '.join(names)}; or reports or quitters, which add those to the load",
+        help=f"repeatable: {', '.join(names)}; or reports, quitters or densities, which add load",
     )
     parser.add_argument(
         "--crowd",

@@ -768,6 +768,51 @@ def refuse_a_live_call_as_given_up(record):
     return 15
 
 
+def _density(record):
+    """One of the whole world, in many cells."""
+    return next(
+        it
+        for it in record["density"]
+        if it.get("counts")
+        and not (it["loading"] or it["question"].keys() & {"bbox_m", "region", "kind"})
+        and it["columns"] > 1
+    )
+
+
+def count_an_entity_twice_in_a_density(record):
+    _density(record)["counts"][0][1] += 1
+    return 393
+
+
+def leave_an_entity_out_of_a_density(record):
+    _density(record)["counts"][0][1] -= 1
+    return 393
+
+
+def move_a_cell_of_a_density(record):
+    counts = _density(record)["counts"]
+    counts[-1][0] += 1
+    return 393
+
+
+def mix_two_ticks_in_a_density(record):
+    _density(record)["regions"][-1]["tick"] += 1
+    return 393
+
+
+def leave_a_region_out_of_a_density_unnamed(record):
+    _density(record)["regions"].pop()
+    return 393
+
+
+def count_a_region_that_is_loading(record):
+    density = _density(record)
+    rows = History(record, lambda *_: None).exported[density["regions"][0]["tick"]]
+    density["loading"] = sorted({row[0] for row in rows.values()})
+    density["regions"] = [it for it in density["regions"] if it["region"] not in density["loading"]]
+    return 393
+
+
 OF_PYTHON = [
     drop_a_row_from_a_data_frame,
     raise_an_error_for_a_command_that_applied,
@@ -877,4 +922,10 @@ DOCTORINGS = [
     let_a_report_that_was_given_up_supersede_the_next,
     apply_a_call_after_its_last_tick,
     refuse_a_live_call_as_given_up,
+    count_an_entity_twice_in_a_density,
+    leave_an_entity_out_of_a_density,
+    move_a_cell_of_a_density,
+    mix_two_ticks_in_a_density,
+    leave_a_region_out_of_a_density_unnamed,
+    count_a_region_that_is_loading,
 ]

@@ -15,6 +15,7 @@ from functools import partial
 from . import (
     agencies,
     clients,
+    densities,
     disturbances,
     errands,
     hardships,
@@ -56,9 +57,10 @@ class Play:
         )
         self.has_standbys = are_drawn(standbys, seed, only)
         shape, standby_s = SHAPES[seed % len(SHAPES)], self.has_standbys and standbys.WAIT_S
+        shape = densities.WIDE if seed >= densities.FIRST_WIDE_SEED else shape
         self.world = World(baton, shape, first_port, crowd, self.rng("world"), standby_s)
         self.stage = Stage(self.world, self.record)
-        self.subscribers, self.users, self.failures = [], [], []
+        self.subscribers, self.users, self.failures, self.counters = [], [], [], []
 
     def rng(self, purpose):
         return random.Random(f"{self.seed} {purpose}")
@@ -136,7 +138,16 @@ class Play:
             for gateway in world.gateways:
                 name = f"{gateway.name}-quitter"
                 users.append(quitters.Quitter(stage, self.rng(name), name, gateway))
-        self.users = [self.in_background(it.run) for it in users]
+        if self.seed >= densities.FIRST_SEED or "densities" in self.only:
+            self.counters = self.make_counters()
+        self.users = [self.in_background(it.run) for it in users + self.counters]
+
+    def make_counters(self) -> list[densities.Counter]:
+        usual = self.world.gateways[1]
+        unused = self.world.gateway(usual.agency, "-unused", usual.party)
+        unused.start()
+        gateways = {f"{it.name}-counter": it for it in [*self.world.gateways, unused]}
+        return [densities.Counter(self.stage, self.rng(it), it, gateways[it]) for it in gateways]
 
     def reporters(self):
         usual = self.world.gateways[0]
@@ -284,6 +295,8 @@ class Play:
             self.record.complain(
                 41, f"the last pause is at tick {last}, but the regions are at {stage.ticks}"
             )
+        for counter in self.counters:
+            densities.await_the_pause(stage, counter.gateway, last)
 
     def collect(self):
         stage, baton = self.stage, self.baton

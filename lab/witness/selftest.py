@@ -79,7 +79,7 @@ def main():
             args.folder,
             seed=1,
             seconds=12,
-            only=["none", "nothing", "reports", "quitters"],
+            only=["none", "nothing", "reports", "quitters", "densities"],
             with_splits=False,
             commands_min=COMMANDS_MIN,
             with_python=True,

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 
 from . import (
     check_commands,
+    check_densities,
     check_errands,
     check_operating,
     check_power_cuts,
@@ -40,6 +41,7 @@ def judge(record):
         check_commands.check(record, history, complain)
         check_unknowns.check(record, history, complain)
         check_reads.check(record, history, complain)
+        check_densities.check(record, history, complain)
         check_reports.check(record, history, complain)
         check_quitters.check(record, history, complain)
         check_operating.check(record, history, complain)
@@ -114,6 +116,8 @@ def gaps(record):
         yield "no write was confirmed after one that was given up"
     elif all("code" in it for it in record["read"]):
         yield "no read was answered"
+    elif record["density"] and not any(it.get("counts") for it in record["density"]):
+        yield "no density counted anybody"
 
 
 def summary(record):
@@ -131,7 +135,8 @@ def summary(record):
         f"{outcomes['applied']} commands applied, {outcomes['failed']} failed and "
         f"{outcomes['unknown']} unknown; {len(record['given_up'])} calls given up; "
         f"{sum('code' not in it for it in record['read'])} reads, {len(record['update'])} "
-        f"updates of watches, {handoffs} handoffs"
+        f"updates of watches, {sum('counts' in it for it in record['density'])} densities, "
+        f"{handoffs} handoffs"
     )
 
 
