@@ -276,6 +276,8 @@ def page(request: pytest.FixtureRequest) -> Iterator[Page]:
         errors = []
         tab.on("pageerror", lambda error: errors.append(error))
         yield tab
+        # A route that is still fetching would fail when the browser closes.
+        tab.unroute_all(behavior="ignoreErrors")
     assert errors == []
 
 

@@ -80,9 +80,9 @@ def test_a_region_that_has_halted_is_named_and_holds_up_no_other(make_world, tmp
 
 def test_a_replayed_density_is_of_one_tick(make_world, tmp_path):
     """The world is too large to be loaded for it, and a snapshot has loaded one region."""
-    world = busy_world(make_world, tmp_path, "17x16")
+    world = busy_world(make_world, tmp_path, "17x16", "--tick-hz", 2)
     live = world.gateway()
-    eventually(lambda: live.json("/v1/time")["tick_due"] > 30, "some crossings")
+    eventually(lambda: live.json("/v1/snapshot?region=1")["entities"], "some crossings")
     tick = json.loads(world.run("clock", "pause", "--json", "--timeout", PATIENCE_S))["tick"]
     world.run("record", "kept", "--until", tick)
     replay = world.gateway("--replay", world.folder / "kept")

@@ -13,7 +13,7 @@ from playwright.sync_api import expect
 from shapely import Point
 from shapely.geometry import box, mapping
 
-from conftest import BATON, World, eventually
+from conftest import BATON, PATIENCE_S, World, eventually
 from stored_world import STORED
 from test_people import add, bearing
 
@@ -35,7 +35,7 @@ def give_every_order(world, gateway):
 
     def order(words, by=gateway, named=False, path="/v1/command", **body):
         due.append((f"agency-{int(by is other)}", f"Ann {NASTY}" if named else None, words))
-        with contextlib.suppress(HTTPError), by.open(path, body, **(ann if named else {})) as said:
+        with by.open(path, body, **(ann if named else {})) as said:
             return json.load(said).get("id")
 
     def draw(words, *features, **how):
@@ -56,9 +56,10 @@ def give_every_order(world, gateway):
     order("Offer Bus to agency-1", named=True, offer={"id": bus, "agency": "agency-1"})
     order("Borrow Bus from agency-0", other, accept={"id": bus})
     refusal = f"Rejected: wrong agency. It was: steer heading_deg 90.0, id {bus}"
-    order(refusal, named=True, steer={"id": bus, "heading_deg": 90})
-    going = {"id": bus, "speed_mps": 20, "plan": {"goto": SAFE}}
-    order(f"Send Bus to {safe} at 20 m/s", other, drive=going)
+    with pytest.raises(HTTPError, match="403"):
+        order(refusal, named=True, steer={"id": bus, "heading_deg": 90})
+    going = {"id": bus, "speed_mps": 50, "plan": {"goto": SAFE}}
+    order(f"Send Bus to {safe} at 50 m/s", other, drive=going)
     eventually(lambda: gateway.json("/v1/counts?shape=Hall&kind=vehicle")["total"], "the bus")
     order("Stop Bus", other, drive={"id": bus, "speed_mps": 20, "plan": {"stop": {}}})
     order("Return Bus to agency-0", other, recall={"id": bus})
@@ -77,11 +78,12 @@ def past(tmp_path_factory):
     with contextlib.ExitStack() as cleanup:
         world = World(tmp_path_factory.mktemp("baton"), cleanup, "--population", 400, waits=True)
         gateway = world.gateway()
-        world.run("clock", "start", "--speed", 10)
+        world.run("clock", "start")
         due = give_every_order(world, gateway)
-        # Beyond the first checkpoint.
+        # Beyond the first checkpoint. No order is given at this speed, since it could expire.
+        world.run("clock", "speed", 10)
         eventually(lambda: gateway.json("/v1/time")["tick_due"] > 1300, "tick 1,300")
-        last = json.loads(world.run("clock", "pause", "--json"))["tick"]
+        last = json.loads(world.run("clock", "pause", "--json", "--timeout", PATIENCE_S))["tick"]
         world.run("record", "kept", "--until", last)
         world.run("record", "early", "--until", 10)
         world.run("record", "late", "--from", last - 1, "--until", last)

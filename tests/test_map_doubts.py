@@ -92,7 +92,6 @@ def test_a_replay_of_many_regions_shows_the_closures_and_the_card_of_its_own_tim
     page.route("**/v1/status*", as_in_a_world_too_large_to_load)
     slider.fill(str(last))
     expect(page.locator(".headline")).to_contain_text("closures of 1 region not known yet")
-    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_after_a_jump_a_replay_says_that_its_closures_are_from_before(make_world, page):
@@ -253,7 +252,6 @@ def test_a_gap_is_not_said_to_be_in_a_region_that_has_the_tick(make_world, page)
     page.goto(world.gateway("--replay", world.folder / "kept", "--web", MAP).map_link)
     page.get_by_label("Exercise time").fill("3")
     expect(page.locator(".headline")).to_contain_text("a gap in region 0,")
-    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_a_search_that_the_gateway_refuses_is_not_taken_for_silence(world, page):
@@ -274,7 +272,6 @@ def test_a_region_that_is_not_loaded_is_not_called_live(world, page):
     page.goto(world.gateway("--web", MAP).map_link)
     expect(page.locator(".headline")).to_have_text("Loading 1 region")
     expect(page.locator('.region.stale[data-region="1"]')).to_contain_text("not loaded yet")
-    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_a_gateway_that_has_heard_no_server_shows_no_time(make_world, page):

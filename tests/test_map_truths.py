@@ -107,7 +107,6 @@ def test_a_card_says_why_old_handoffs_are_not_shown(make_world, page):
     expect(card).to_contain_text("The map looks back only 120 s of the exercise.")
     expect(card.locator("code")).to_have_text("baton custody")
     expect(card.locator("h2")).to_have_text("1 handoff")
-    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_start_works_where_the_gateway_has_the_keys_that_baton_clock_uses(make_world, page):
