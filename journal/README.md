@@ -214,4 +214,5 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [large-worlds-for-operators](large-worlds-for-operators.md): status shows only what is wrong, and regions are loaded on every core.
 - [handoff-figures](handoff-figures.md): the new handoff as a whole, in turn with format 10's release, and what it costs.
 - [late-judge](late-judge.md): a judge that is behind takes its drivers in order of time, so that its memory does not grow with its lateness.
+- [changed-tests-full-size](changed-tests-full-size.md): a second reader's verdict on the tests that changed for the full size, and what was mended.
 - [drafts](drafts.md): proofs of names and counts, and other work that is in the history and awaits a tester.

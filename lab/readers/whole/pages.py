@@ -184,16 +184,20 @@ async def take_snapshots(run: Run, page: Page, trust: ssl.SSLContext) -> None:
 
 
 def check_views(page: Page) -> None:
-    screen, heads = tiles.Screen(), []
+    screen, heads, drawn_when_counted = tiles.Screen(), [], 0
     for place, view in enumerate(page.views[: max(page.snapshots, default=-1) + 1]):
         screen.apply(view)
         heads.append(screen.head)
+        if screen.head["sample_of"] not in [it["sample_of"] for it in heads[-2:-1]]:
+            drawn_when_counted = len(screen.drawn())
         if place in page.snapshots:
             listed = json.loads(page.snapshots.pop(place))["entities"]
             truth = {it["id"]: (round(1e3 * it["x_m"]), round(1e3 * it["y_m"])) for it in listed}
             lately = [it for it in heads if it["tick"] + SAMPLE_TICKS >= screen.head["tick"]]
             whole = [it["sample_of"] for it in lately if it["sample_of"] and not it["loading"]]
             check_against(truth, screen, whole, page.box)
+            if count := screen.head["sample_of"]:
+                check_count(count, len(truth), len(screen.drawn()) / drawn_when_counted)
             page.counts["checks"] += 1
     page.counts["checked" if page.counts["checks"] else "unchecked"] += 1
 
@@ -211,6 +215,12 @@ def check_against(truth: tiles.Places, screen: tiles.Screen, counts: list[int], 
         sizes = [LIMIT, *(LIMIT * len(truth) / count for count in counts)]
         is_near = 0.95 * min(sizes) < len(drawn) < 1.05 * max(sizes)
         check(is_near, f"a sample of {len(truth)} has {len(drawn)}")
+
+
+def check_count(count: int, truth: int, growth: float) -> None:
+    """A count is up to five seconds old. Since then the sample has grown with its crowd."""
+    least, most = sorted([truth, truth / growth])
+    check(0.95 * least < count < 1.05 * most, f"a crowd of {truth} is said to be {count}")
 
 
 def is_at_a_border(place_mm: tuple[int, int]) -> bool:
