@@ -70,3 +70,11 @@ The cost is a handshake for the first command to a distant group after a rest, a
 - A late commander still makes five times as many searches of two regions as one that is on time.
 
 No test changed. The simulator handles events as they come and has small worlds, so only the session's tests cover lateness and idle links.
+
+## Checked from outside
+
+A gateway and `baton inject` ran on 80 real servers with 40 regions. After rests of 25 to 45 s came commands, finds, snapshots, statuses and a watch. Meanwhile a server of each group was killed or frozen,
+both clients were frozen for 25 s, and the clock was paused and resumed. Every answer was right, and just the dead were called unreachable. A gateway's main session surveys, so only its lanes close links.
+
+**One fault was found,** by counting sockets. The 16 groups that stay were 16 regions' groups, and a group runs many regions. So at full size a resting client would have heard of pauses and amendments from one group alone,
+and even a world of 8 servers lost links. The servers are now counted. The test's world had one region for each group, which hid it.

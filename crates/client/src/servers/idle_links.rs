@@ -78,6 +78,13 @@ impl Servers {
                 group.iter().filter(|it| is_up(it)).map(|it| self.known[it.index()].usage.last);
             Reverse((used.clone().count() >= self.world().quorum(), used.min()))
         });
-        groups.into_iter().take(IDLE_GROUPS_KEPT).flatten().copied().collect()
+        // Many regions have the same group, so it is the servers that are counted.
+        let (mut kept, enough) = (BTreeSet::new(), IDLE_GROUPS_KEPT * self.world().group_size());
+        for group in groups {
+            if kept.len() < enough {
+                kept.extend(group);
+            }
+        }
+        kept
     }
 }

@@ -12,17 +12,22 @@ const GROUPS: u16 = 24;
 
 /// Each region has four servers of its own.
 fn many_groups() -> Bench {
+    shards(GROUPS, 1)
+}
+
+fn shards(groups: u16, regions_each: u16) -> Bench {
     let key = |n: u16| SecretKey::from_seed([110 + n as u8; 32]);
-    let mut fixture = row(GROUPS, vec![vehicle(50, 0, Plan::Stop)], |charter| {
-        for n in 4..4 * GROUPS {
+    let mut fixture = row(groups * regions_each, vec![vehicle(50, 0, Plan::Stop)], |charter| {
+        for n in 4..4 * groups {
             let (agency, address) = (AgencyId(n % 4), format!("127.0.0.1:{}", 7_400 + n));
             charter.servers.push(Server { agency, key: key(n).public(), address });
         }
-        for (region, first) in charter.regions.iter_mut().zip((0..).step_by(4)) {
+        for (region, number) in charter.regions.iter_mut().zip(0..) {
+            let first = 4 * (number / regions_each);
             region.servers = (first..first + 4).map(ServerId).collect();
         }
     });
-    fixture.server_keys.extend((4..4 * GROUPS).map(key));
+    fixture.server_keys.extend((4..4 * groups).map(key));
     Bench::new(fixture)
 }
 
@@ -50,6 +55,16 @@ fn idle_links_are_closed_and_are_made_again_when_they_are_needed() {
     assert_eq!(bench.answer_to(command), Ok(Some(TRUCK)));
     assert!(bench.blocks(reader).skip(20).all(|(_, lag_ms)| lag_ms < TICK_MS));
     search_the_world(&mut bench);
+}
+
+#[test]
+fn as_many_links_stay_however_many_regions_each_group_runs() {
+    for (groups, regions_each, kept) in [(2, 20, 8), (18, 3, 64)] {
+        let mut bench = shards(groups, regions_each);
+        search_the_world(&mut bench);
+        bench.run_ms(30_000);
+        assert_eq!(links(&bench), kept, "{groups} groups");
+    }
 }
 
 #[test]
