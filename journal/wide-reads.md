@@ -58,3 +58,17 @@ Nothing was changed. A shorter patience would meet the aim by naming more region
 ## What is left
 
 A server answers an index's question at once, so a reader asks again until the tick is there, and a watch gets the older lists each time. If the server kept the question until it had the tick, a name and a watch would each save about a round trip. That was not built.
+
+## Checked from outside
+
+On 529 regions with 200 vehicles that crossed borders, snapshots had each vehicle once, also while the servers were frozen for most of the time.
+
+**One fault was found.** The regions of a first wide snapshot counted as copies of the past, of which there is room for one world's. So beside any read of a past tick it was refused as `exhausted`, or that read was.
+
+| option | verdict |
+| --- | --- |
+| more room for the past | no. Each further snapshot would download the world again, ahead of what the first still lacks |
+| wide snapshots take turns | no. Each would wait for all the loads before it |
+| **each region has one more feed, which all such snapshots take along** | chosen. A later one reads only the blocks since, and its time counts from when those feeds began |
+
+A feed that is taken along keeps its changes from the first snapshot's tick until that is answered. This has not been run at full size.

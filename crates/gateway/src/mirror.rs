@@ -89,12 +89,18 @@ impl Opened {
 struct Entry {
     feed: Arc<Feed>,
     wanted: Instant,
+    /// See [`Mirror::visit`].
+    is_visit: bool,
 }
 
 impl Entry {
     fn want(&mut self) -> Arc<Feed> {
         self.wanted = Instant::now();
         self.feed.clone()
+    }
+
+    fn is_of_the_past(&self) -> bool {
+        !self.feed.follows() && !self.is_visit
     }
 
     fn is_held(&self) -> bool {
@@ -104,7 +110,7 @@ impl Entry {
 
 /// How many of a region's feeds are of its past, and about how many entities each has or will have.
 fn past_copies(entries: &[Entry]) -> (usize, usize) {
-    let past = || entries.iter().map(|entry| &entry.feed).filter(|feed| !feed.follows());
+    let past = || entries.iter().filter(|it| it.is_of_the_past()).map(|entry| &entry.feed);
     (past().count(), past().filter_map(|feed| feed.population()).max().unwrap_or(0))
 }
 
@@ -146,6 +152,20 @@ impl Mirror {
             entries.insert(0, self.start(region, now, Tick::NEVER));
         }
         entries[0].want()
+    }
+
+    /// A feed that goes on to the tick `now`, and no further unless the region is followed anyway. All who ask
+    /// meanwhile take the same one along, so it needs none of the room for the past.
+    fn visit(&self, region: RegionId, now: Tick) -> Arc<Feed> {
+        let mut regions = self.regions();
+        let entries = regions.entry(region).or_default();
+        entries.retain(|entry| entry.feed.failure().is_none());
+        let place = entries.iter().position(|entry| !entry.is_of_the_past()).unwrap_or_else(|| {
+            entries.push(Entry { is_visit: true, ..self.start(region, now, now) });
+            entries.len() - 1
+        });
+        entries[place].feed.ask_for(now, now);
+        entries[place].want()
     }
 
     /// Whether it can afford to follow those of these regions that it does not follow yet.
@@ -205,7 +225,7 @@ impl Mirror {
                     let idle = entries
                         .iter()
                         .zip(0..)
-                        .filter(|(it, _)| !it.feed.follows() && !it.is_held());
+                        .filter(|(it, _)| it.is_of_the_past() && !it.is_held());
                     idle.map(|(entry, place)| (entry.wanted, *id, place))
                 });
             let Some((_, oldest, place)) = idle.min() else {
@@ -234,7 +254,7 @@ impl Mirror {
         let threads = self.threads.get().cloned().unwrap_or_else(Handle::current);
         let feed =
             Feed::start(&threads, self.source.clone(), self.headroom.clone(), region, first, goal);
-        Entry { feed: feed.into(), wanted: Instant::now() }
+        Entry { feed: feed.into(), wanted: Instant::now(), is_visit: false }
     }
 
     /// Waits for a feed that has loaded, and has not passed `tick` for good. It may be behind.

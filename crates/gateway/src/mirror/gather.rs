@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -10,7 +11,7 @@ use baton_protocol::{RegionId, Schedule, Tick};
 use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Mirror, Picture, View};
+use super::{Feed, Mirror, Picture, View};
 use crate::{
     error::{Code, Result},
     filter::Filter,
@@ -26,11 +27,30 @@ pub fn nearly(schedule: &Schedule, tick: Tick) -> Tick {
     schedule.tick_at(schedule.due_us(tick) - PATIENCE.as_micros() as i64)
 }
 
-/// The tick of a snapshot. If it is now, the mirror goes on following the regions, for the next reader.
+/// The tick of a snapshot.
 #[derive(Clone, Copy)]
 pub enum At {
+    /// The mirror goes on following the regions, for the next reader.
     Now(Tick),
+    /// Now, but the regions are too many to follow.
+    Once(Tick),
     Past(Tick),
+}
+
+impl At {
+    fn tick(self) -> Tick {
+        let (Self::Now(tick) | Self::Once(tick) | Self::Past(tick)) = self;
+        tick
+    }
+
+    /// The region's feed of the present, if that is what is read.
+    fn feed(self, mirror: &Mirror, region: RegionId) -> Option<Arc<Feed>> {
+        match self {
+            Self::Now(tick) => Some(mirror.follow(region, tick)),
+            Self::Once(tick) => Some(mirror.visit(region, tick)),
+            Self::Past(_) => None,
+        }
+    }
 }
 
 /// By source, the newest release whose verdict is needed.
@@ -45,13 +65,16 @@ impl Picture {
         at: At,
         patience: Duration,
     ) -> Result<Self> {
-        let (At::Now(tick) | At::Past(tick)) = at;
+        let tick = at.tick();
         // The views that have come keep their sheets from forgetting. That is free only in feeds of the past.
         let wait =
             if matches!(at, At::Now(_)) { Wait::InAll(patience) } else { Wait::ForEach(patience) };
-        let began = Instant::now();
+        // They are held to the end, or a later reader would load again those that have come, ahead of the rest.
+        let feeds = Vec::from_iter(filter.regions.iter().filter_map(|it| at.feed(mirror, *it)));
+        let loads = feeds.iter().filter(|feed| !feed.follows());
+        let began = loads.map(|feed| feed.began()).fold(Instant::now(), Instant::min);
         let picture = Self::new(tick, tick, views(mirror, &filter.regions, at, wait).await?);
-        if matches!(at, At::Past(_)) {
+        if !matches!(at, At::Now(_)) {
             mirror.uptake.note(filter.regions.len(), began);
         }
 
@@ -123,13 +146,13 @@ async fn await_view(
     at: At,
     awaited: Option<Awaited>,
 ) -> Result<View> {
-    let (At::Now(tick) | At::Past(tick)) = at;
+    let tick = at.tick();
     let will_do = |view: &View| {
         let has_all = |all: &Awaited| all.iter().all(|it| view.verdicts().has_judged(*it.0, *it.1));
         view.tick() == tick || awaited.as_ref().is_some_and(has_all)
     };
     loop {
-        let _followed = matches!(at, At::Now(_)).then(|| mirror.follow(region, tick));
+        let _present = at.feed(mirror, region);
         let (feed, mut view) = mirror.load(region, tick).await?;
         loop {
             if will_do(&view) {

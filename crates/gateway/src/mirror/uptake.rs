@@ -20,7 +20,7 @@ const QUICK: Duration = Duration::from_secs(15);
 pub struct Uptake(Mutex<Option<(usize, Instant)>>);
 
 impl Uptake {
-    /// Notes that so many regions have been read at a past tick.
+    /// Notes that so many regions have been read without being followed.
     pub fn note(&self, regions: usize, began: Instant) {
         if regions > REGIONS_MAX {
             let quick = (began.elapsed() <= QUICK).then(|| (regions, Instant::now()));

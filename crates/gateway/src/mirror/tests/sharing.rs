@@ -197,6 +197,25 @@ async fn viewers_at_two_times_keep_their_copies_while_a_third_skips_about_within
 }
 
 #[tokio::test(start_paused = true)]
+async fn snapshots_of_now_that_follow_nothing_share_one_copy_and_leave_the_room_for_the_past() {
+    let history = busy_history();
+    // The first region is in at once, and the others take 8 s.
+    let source = Playback::new(&history, |region, _| if region.0 == 0 { 0 } else { 8_000 });
+    let mirror = Mirror::retaining(source.clone(), Retention { copies: 4, ..Retention::LIVE });
+    tokio::spawn(mirror.clone().keep_sweeping());
+    let filter = of_regions(&history, &[]);
+    let read = async |ms, at: fn(Tick) -> At, tick| {
+        sleep_until(source.at(ms)).await;
+        let listed = snapshot(&mirror, &filter, at(Tick(tick))).await;
+        assert_eq!(listed, Ok(truth(&history, &filter, tick)), "at tick {tick}");
+    };
+    tokio::join!(read(0, At::Once, 100), read(1_000, At::Past, 10), read(6_000, At::Once, 220));
+    assert_eq!((source.loads(), mirror.followed().len()), (8, 0));
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(mirror.past_feeds(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn readers_who_come_before_a_regions_size_is_known_do_not_all_get_a_copy() {
     let source = Playback::new(&busy_history(), |_, _| 0);
     let retention = Retention { stride_ticks: 1, spare_entities: 0, ..Retention::REPLAY };
