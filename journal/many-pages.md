@@ -107,3 +107,9 @@ Less takes a sample that is kept up by its changes, or smaller samples under loa
 
 **The check of pages** asked for its snapshots after the run, and needed a view that was not stale, which 22 of 26 pages never had. It now asks during the run. Places are compared as before.
 A sample had to be within 5% of the limit. It may now also follow its crowd's change since one of the counts of the last 35 s, as the product's rule has it. In a steady crowd that is the same bound.
+
+## Checked from outside
+
+24 imitated pages, which asked every 0.25 to 12 s, were compared with another gateway's snapshots of their ticks. Some panned, and some had samples or a filter by kind. There were 900 wanderers on 8 regions, and riders came and went.
+A group was frozen and later killed, the gateway was frozen and then starved, and the clock was paused. In two runs, 2,392 views were right in every region that they did not call stale, and 360 of those were beside a stale one.
+Four times a page had one too many, on a border, which the pages' own check allows. For a page that panned, only what it lacked or misplaced was checked.
