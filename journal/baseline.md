@@ -28,3 +28,20 @@ Memory has risen by 30% and traffic by 8%. The third run of both commits had a l
 That baseline is **`6e62f66`**. It is `801818b` with changes to the lab alone: [links of finite size](imitated-links.md), slow disks, the stampede's
 people as the scenarios now describe them, and the report's new keys. Its product is that of `801818b`, so it can run every new scenario that has no amendment and no clock.
 Compare its `transfer_ms` with later commits' too, since their `handoff_ms` gains a tick by releasing ahead.
+
+## Format 11 against the baseline
+
+A quiet AMD EPYC of 32 cores played the whole of `evacuation.toml` with each in turn. Every audit passed, and every command was answered.
+The baseline releases nothing ahead, so its handoff is to be compared with today's transfer.
+
+| three runs each | `d4a333e` | `d01c5945` | aim |
+| --- | --- | --- | --- |
+| p99 handoff, ms | 63.9, 64.8, 63.5 | **9.2, 9.3, 8.9** | 25 |
+| p99 transfer, ms | the same | 59.2, 59.3, 58.9 | 65 |
+| the slowest transfer, ms | 119, 85, 92 | 62, 64, 62 | |
+| p99 command, ms | 80.5, 81.3, 79.7 | 77.9, 78.3, 77.6 | 80 |
+| cores | 6.0, 5.9, 5.7 | 5.4, 5.5, 5.2 | 3.6, missed |
+| memory, MB | 2,092, 2,096, 2,094 | **2,988, 2,938, 2,997** | 2,500, missed |
+| network, MB/s | 136 | 25 | 20, missed |
+
+With no distance, a transfer is the tick that it must wait for and 9 ms, where it was 14. The rest of the handoff's gain is the release ahead.

@@ -65,7 +65,28 @@ The same again, with `71648103`. All audits passed, and every command was answer
 
 An earlier comparison, of `1263b8a4` with `5e2a5e5d`, which still had huge pages, gave the crowd 336, 176, 176 and 361, 158, 167 on 32 cores. So a run can miss 200 by far. On 12 cores it gave 4,970, 5,075, 6,242 and 622, 949, 882.
 
-## Figures of `e46d6d56` that have no newer run
+## Distance, faults and four times the load
+
+The same again, with `9faa86a0`. All audits passed, and every command was answered. The new code's first run waited 463 s for its host, the old code's second 107, and no other over 51. Each transfer is 50 more than its handoff.
+
+| p99 | `e46d6d56` | `9faa86a0` | aim |
+| --- | --- | --- | --- |
+| `field-far`, 12 s: handoff | 299, 292, 294 | 224, 217, 227 | 145, missed |
+| command | 361, 358, 363 | 300, 298, 302 | 240, missed |
+| `field-one-down`: handoff | 97, 104, 103 | **71, 71, 71** | 80 |
+| `field-rogue`: handoff | 120, 135, 120 | **262, 151, 126** | 105, missed |
+| its longest stall | 298, 210, 228 | 516, 258, 208 | 400, missed once |
+| `bad-days`: handoff | 225, 216, 231 | 285, 237, 247 | |
+| in its last fault | 322, 313, 373 | 370, 329, 362 | 200, missed |
+| its longest stall | 248, 327, 578 | 717, 308, 289 | 500, missed once |
+| `evacuation-x4`, 12 s: handoff | 1,979, 1,363, 883 | 1,140, 1,046, 1,080 | 80, missed |
+| command | 16,125, 9,635, 2,756 | 3,854, 1,913, 2,599 | 80, missed |
+| cores | 18.1, 17.5, 17.5 | 17.9, 18.6, 18.2 | 15, missed |
+
+**Beside a lying agency the new code is no quicker, and perhaps a little slower.** A bet needs notices from all four seats, so one liar next door takes its gain away, and the tail there is made of failed rounds. That is from the design, and was not traced.
+`evacuation-x4` needs 18 cores for its servers, and its clients and audit take most of the rest. So it still measures a full machine.
+
+## Earlier figures of `e46d6d56`
 
 An AMD EPYC of 32 cores ran 2 million entities on 40 servers, with the clients and the audit: `baton-lab run scenarios/NAME.toml --set duration_s=25`. The `field` scenarios imitate links of 30 ms.
 
