@@ -78,3 +78,9 @@ both clients were frozen for 25 s, and the clock was paused and resumed. Every a
 
 **One fault was found,** by counting sockets. The 16 groups that stay were 16 regions' groups, and a group runs many regions. So at full size a resting client would have heard of pauses and amendments from one group alone,
 and even a world of 8 servers lost links. The servers are now counted. The test's world had one region for each group, which hid it.
+
+With ten misleading servers, reports, commands, snapshots and finds were right after a rest, and while the gateway was frozen for 0.6 s of every 0.75 s. Only liars were then called unreachable.
+**Frozen for 0.6 s of every 0.63 s, it once called 14 servers unreachable, of which ten were honest.** It had lost its links and was slow to make them again. Probably it had not heard those servers for the 10 s that its doubt lasts.
+That bound is older than these changes, and was left: a longer doubt would also put off naming a dead server.
+
+`World::region_at` agreed with a scan at the edges and corners of every region of 400 random maps, which had pinwheels and sides from 1 mm to 2,000 km. That test was not kept.
