@@ -47,3 +47,6 @@ No new test has a fixed port or an assertion on speed.
 | the replayed density | It runs at 2 ticks a second. It waits until a car has crossed, where it waited for tick 30. |
 | the report's orders | They are given at normal speed, and only the one refusal is allowed. The bus is faster, so that the test takes no longer. |
 | a sample's size | `sample_of` must be within 5% of the snapshot's count, allowing for the sample's own growth since the count. Against a real gateway with 28,500 on the screen it passed, and it failed with the count halved. |
+| a vast world in a pause | The whole choice is now `Reading::is_played_on`, whose test has each size, each allowed age and both ticks. It failed with the limit ignored. No test runs 4 million entities, so the call in `Live::shared` is tested only for a world that is played on. |
+| `regions_take_turns…` | A new test has the places for 0 to 4 and 10 seeking regions. The rule is new on purpose: each takes one place, and one is always left. Under the old rule one region that could not begin would hold 511 others to one download. |
+| the allocator's crowd | The test reads the size back from the allocator, before, in and after a crowd. It failed with the two sizes swapped. |

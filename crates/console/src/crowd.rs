@@ -26,7 +26,11 @@ pub struct CrowdWatch {
 impl CrowdWatch {
     /// Call it on the thread that votes.
     pub fn on_crossings(&mut self, count: usize) {
-        let Some(is_crowded) = self.change(Instant::now(), count) else { return };
+        self.on_crossings_at(Instant::now(), count);
+    }
+
+    fn on_crossings_at(&mut self, now: Instant, count: usize) {
+        let Some(is_crowded) = self.change(now, count) else { return };
         allocator::keep_long_buffers(is_crowded);
         self.set_priority(is_crowded);
     }
@@ -62,6 +66,17 @@ mod tests {
         let changes = [(0, 511), (1, 512), (2, 5), (3, 512), (4, 5), (5, 5), (6, 5)]
             .map(|(second, count)| watch.change(start + Duration::from_secs(second), count));
         assert_eq!(changes, [None, Some(true), None, None, None, Some(false), None]);
+    }
+
+    #[test]
+    fn long_buffers_are_kept_only_while_a_crowd_crosses() {
+        allocator::start();
+        let (mut watch, start) = (CrowdWatch::default(), Instant::now());
+        let kept_kib = [(0, 511), (1, 512), (2, 5), (3, 5)].map(|(second, count)| {
+            watch.on_crossings_at(start + Duration::from_secs(second), count);
+            mimalloc::option_get(mimalloc::sys::mi_option_arena_purge_immediate_size)
+        });
+        assert_eq!(kept_kib, [256, 32 << 10, 32 << 10, 256]);
     }
 
     #[test]

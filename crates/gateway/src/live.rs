@@ -113,7 +113,7 @@ impl Live {
         };
         let squares = reading.headcount(regions, self.oldest(age_max));
         let is_paused = matches!(time.phase, Phase::Paused { .. });
-        if is_paused && reading.tick < time.tick && !(may_be_old && reading.is_vast(world)) {
+        if is_paused && reading.is_played_on(world, time.tick, age_max) {
             // The squares are shown until the regions have been played on to the pause.
             return Headcount::best([squares, by_entities.await], regions);
         }

@@ -53,8 +53,13 @@ impl Reading {
         regions.len() > ENTITIES_REGIONS_MAX || self.entities(regions) > Some(ENTITIES_MAX)
     }
 
+    /// Whether the regions are downloaded and played on to the tick of a pause, for a caller who allows that age.
+    pub fn is_played_on(&self, world: &World, pause: Tick, age_max: Option<Duration>) -> bool {
+        self.tick < pause && (age_max < Some(Certified::age_max(world)) || !self.is_vast(world))
+    }
+
     /// Whether the world has, or may have, too many entities to download in a pause.
-    pub fn is_vast(&self, world: &World) -> bool {
+    fn is_vast(&self, world: &World) -> bool {
         self.entities(&Vec::from_iter(world.region_ids())).is_none_or(|it| it > PLAYED_ENTITIES_MAX)
     }
 
@@ -228,7 +233,14 @@ mod tests {
     #[test]
     fn a_world_is_not_downloaded_in_a_pause_unless_it_is_known_to_be_small_enough() {
         let world = testing::Fixture::grid(3, 2, 1).world;
-        let is_vast = |regions, people| reading(&world, &[(1, regions)], people).is_vast(&world);
-        assert_eq!([is_vast(0, 1), is_vast(1, 700_000), is_vast(6, 600_000)], [true, true, false]);
+        let enough = Certified::age_max(&world);
+        let ages = [Some(enough), Some(enough - Duration::from_millis(1)), None];
+        for (regions, people, is_small) in [(0, 1, false), (1, 700_000, false), (6, 600_000, true)]
+        {
+            let reading = reading(&world, &[(801, regions)], people);
+            let played_on = |pause| ages.map(|age| reading.is_played_on(&world, Tick(pause), age));
+            assert_eq!(played_on(802), [is_small, true, true], "{regions} regions of {people}");
+            assert_eq!(played_on(801), [false; 3]);
+        }
     }
 }

@@ -155,6 +155,16 @@ fn regions_take_turns_and_leave_the_link_to_those_that_have_not_begun() {
 }
 
 #[test]
+fn each_region_that_has_not_begun_takes_a_place_until_one_is_left() {
+    let places = [0, 1, 2, 3, 4, 10].map(|seeking| {
+        let mut queue = queue_for(10, 1);
+        (0..10).for_each(|region| queue.push(RegionId(region), Tick(1), 1_200));
+        std::iter::from_fn(|| queue.pop(seeking)).count()
+    });
+    assert_eq!(places, [4, 3, 2, 1, 1, 1]);
+}
+
+#[test]
 fn after_the_last_try_only_a_checkpoint_that_nobody_answered_for_is_lacking() {
     let mut queue = queue_for(10, 1);
     let downloads = [Download::NotKept, Download::Unanswered];
