@@ -14,9 +14,10 @@ import pytest
 from baton import LonLat, Metres
 from baton.sumo.closure_log import ClosureLog
 from baton.sumo.closures import Change, Closures
+from baton.sumo.gates import ON_ROADS, barred_by
 from baton.sumo.ground import MARGIN_M, Ground
 from baton.sumo.roadblocks import Roadblocks
-from baton.sumo.scenario import Scenario, libsumo
+from baton.sumo.scenario import Scenario, ScenarioError, libsumo
 from test_sumo import PROGRAMS, TICK_HZ, now, said, start
 
 from conftest import PATIENCE_S, eventually, free_ports
@@ -29,7 +30,7 @@ ROUTES = f"""<routes><vType id="red" vClass="emergency"/><route id="row" edges="
     <flow id="engine" type="red" route="row" begin="0" end="900" period="15"/>
     <flow id="bound" from="A2B2" to="B1C1" begin="0" end="900" period="10"/>
     <flow id="inside" from="B1C1" to="C1D1" begin="0" end="900" period="60"/></routes>"""
-# With sidewalks a network has permissions, and SUMO's router behaves otherwise.
+# With sidewalks a network has permissions.
 NETWORKS = ["", "--sidewalks.guess", "--no-internal-links"]
 METRES_PER_DEGREE = 100_000
 WORLD = SimpleNamespace(
@@ -136,9 +137,79 @@ def test_only_the_exempt_enter_and_everyone_arrives_in_the_end(tmp_path, network
     assert run.teleports == 0
     last_roads = [(it, [*places.values()][-1][0]) for it, places in run.places.items()]
     assert all(road == ("B1C1" if "bound" in it else "C1D1") for it, road in last_roads)
-    starting_inside = sum("inside" in it for it in run.places)
-    assert len(run.places) - starting_inside == 75 + 45 + 60 + 90
-    assert starting_inside == 15 or network == "--no-internal-links"
+    assert len(run.places) == 75 + 45 + 60 + 90 + 15
+
+
+@pytest.mark.parametrize("closures", [[], [drawn("Block", 0, line((500, 380), (500, 420)))]])
+@pytest.mark.parametrize(
+    ("kind", "roads", "complaint"),
+    [("passenger", "A1B1 C1D1", "No connection"), ("bus", ROW, "not allowed to depart")],
+)
+def test_a_scenarios_own_broken_route_is_an_error(tmp_path, closures, kind, roads, complaint):
+    routes = f"""<routes><vType id="own" vClass="{kind}"/>
+        <vehicle id="v" type="own" depart="9"><route edges="{roads}"/></vehicle></routes>"""
+    config = make(tmp_path, "--default.allow passenger", routes)
+    with pytest.raises(ScenarioError, match=complaint), playing(config) as run:
+        run.until(500, *closures)
+
+
+def test_a_trip_into_a_closed_district_waits_and_is_not_dropped(tmp_path):
+    routes = (
+        '<routes><flow id="f" end="100" period="10" fromJunction="A1" toJunction="C1"/></routes>'
+    )
+    with playing(make(tmp_path, "--sidewalks.guess", routes), "--junction-taz") as run:
+        run.until(2_000, drawn("Block", 0, box(350, 150, 450, 250)), erased("Block", 400))
+    assert len(run.places) == 10
+    assert (run.entering("B1C1", 0, 399), run.entering("B1C1", 400, 900)) == (set(), {"f"})
+
+
+@pytest.mark.parametrize("network", NETWORKS)
+def test_a_car_that_is_too_near_to_brake_or_that_sumo_reroutes_stays_out(tmp_path, network):
+    routes = """<routes><trip id="near" depart="5" departPos="180" departSpeed="max" from="A1B1"
+        to="B1C1"/><flow id="f" begin="5" end="300" period="7" from="A0A1" to="C1D1"/></routes>"""
+    rerouting = "--device.rerouting.probability", 1, "--device.rerouting.period", 1
+    with playing(make(tmp_path, network, routes), *rerouting) as run:
+        run.until(300, drawn("Block", 0, ACROSS), erased("Block", 300))
+        run.until(301)
+        cars = libsumo.vehicle.getIDList()
+        periods = {libsumo.vehicle.getParameter(it, "device.rerouting.period") for it in cars}
+        assert set(map(float, periods)) == {1}
+        run.until(2_000)
+    assert run.entering("B1C1", 0, 299) == set() and "near" in run.entering("B1C1", 300, 400)
+
+
+def test_a_car_that_is_to_wait_at_one_closure_is_not_rerouted_through_another(tmp_path):
+    routes = """<routes><vehicle id="car" depart="0">
+        <route edges="A0A1 A1A2 A2B2 B2C2 C2C1 C1D1"/></vehicle></routes>"""
+    with playing(make(tmp_path, routes=routes)) as run:
+        run.until(3, drawn("End", 0, line((500, 180), (500, 220))), drawn("Block", 0, ACROSS))
+        libsumo.vehicle.setRoute("car", ["A0A1", "A1B1", "B1C1", "C1C2", "C2C1", "C1D1"])
+        run.until(2_000, erased("End", 400))
+        assert run.scenario.is_over
+    assert (run.entering("B1C1", 0, 2_000), run.entering("C1D1", 400, 500)) == (set(), {"car"})
+
+
+def test_the_mesoscopic_model_goes_on_and_says_that_it_closes_nothing(tmp_path, capsys):
+    with playing(make(tmp_path), "--mesosim") as run:
+        run.until(3_000, drawn("Block", 100, ACROSS), erased("Block", 600))
+        assert run.scenario.is_over
+    assert "no road is closed" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    ("exempt", "let_in", "is_warned_of"),
+    [
+        ("Emergency vehicle", {"emergency"}, False),
+        (["emergency vehicles", " BUS"], {"emergency", "bus"}, False),
+        ("fire vehicle / taxi", {"taxi"}, True),
+        ("fire", set(), True),
+        (True, set(), True),
+        ("person, Vehicle", ON_ROADS, False),
+    ],
+)
+def test_exemptions_as_people_type_them(exempt, let_in, is_warned_of, capsys):
+    assert ON_ROADS - set(barred_by({"baton_name": "Block", "EXEMPT": exempt})) == let_in
+    assert ("warning" in capsys.readouterr().err) == is_warned_of
 
 
 def test_closures_overlap_move_and_leave_a_roads_own_permissions(tmp_path):

@@ -1,7 +1,7 @@
-"""Closes the ways into some roads.
+"""The turns that lead into closed roads, and the classes that may not take them.
 
-The roads themselves keep their permissions. SUMO would drop a vehicle that is to start on a lane
-where it is not allowed, and one that is inside a closure should be able to drive out.
+No lane's permissions are changed. SUMO would end at a vehicle that it then cannot route or insert,
+or with `--ignore-route-errors` drop it, and would no longer report a scenario's own broken routes.
 """
 
 import re
@@ -12,7 +12,6 @@ from typing import Any
 from .closure_log import Entry
 from .notices import say
 from .roads import Roads
-from .scenario import libsumo
 
 # SUMO's vehicle classes that drive on roads. No closure stops a walker, a train or a ship.
 ON_ROADS = frozenset(
@@ -24,19 +23,22 @@ ON_ROADS = frozenset(
 )
 # Besides the closed roads, such as the dead ends behind them.
 ENCLAVE_ROADS_MAX = 200
-NEVER_BARRED = frozenset({"person", "pedestrian", "aircraft", "fire"})
+NEVER_BARRED = frozenset({"person", "pedestrian", "aircraft"})
 
 
 def barred_by(properties: Mapping[str, Any]) -> list[str]:
     """The classes that a closure stops. Its `exempt` is a list, or text with any separator."""
     given = [str(it) for name, it in properties.items() if name.strip().lower() == "exempt" and it]
-    exempt = set(re.findall(r"\w+", " ".join(given).lower()))
-    if unknown := exempt - ON_ROADS - NEVER_BARRED - {"vehicle", "and"}:
+    text = ",".join(given).lower()
+    exempt = set(re.findall(r"\w+", text))
+    if unknown := exempt - ON_ROADS - NEVER_BARRED - {"vehicle", "vehicles", "and"}:
         say(
             f"warning: {properties['baton_name']} exempts {', '.join(sorted(unknown))}, which SUMO "
             f"does not know. Its vehicle classes are {', '.join(sorted(ON_ROADS))}"
         )
-    return [] if "vehicle" in exempt else sorted(ON_ROADS - exempt)
+    # By itself it is Baton's kind, but "emergency vehicle" does not open a road to all.
+    items = {" ".join(re.findall(r"\w+", it)) for it in re.split(r"[,;]", text)}
+    return [] if items & {"vehicle", "vehicles"} else sorted(ON_ROADS - exempt)
 
 
 class Gates:
@@ -44,16 +46,12 @@ class Gates:
         self._roads = roads
         self.turns: dict[tuple[str, str], set[str]] = {}
         """The classes that may not go from one road to another."""
-        self._barred: dict[str, set[str]] = {}
-        self._own: dict[str, tuple[str, ...]] = {}
-        """What each closed gate disallowed before."""
         self._closed_roads = 0
         self._enclaves: dict[tuple[str, str], frozenset[str] | None] = {}
 
     def set_for(self, closures: Iterable[Entry]) -> bool:
         """Returns whether any has changed. A vehicle must be exempt from each that it enters."""
         turns: dict[tuple[str, str], set[str]] = defaultdict(set)
-        barred: dict[str, set[str]] = defaultdict(set)
         self._closed_roads = 0
         for closure in closures:
             inside = set(closure.roads or ())
@@ -62,15 +60,8 @@ class Gates:
                 for turn in self._roads.turns_into.get(road, ()):
                     if turn.source not in inside:
                         turns[turn.source, road].update(closure.barred)
-                        barred[turn.gate].update(closure.barred)
-        for gate in sorted(barred.keys() | self._barred.keys()):
-            if gate not in barred:
-                libsumo.lane.setDisallowed(gate, self._own.pop(gate))
-            elif barred[gate] != self._barred.get(gate):
-                own = self._own.setdefault(gate, libsumo.lane.getDisallowed(gate))
-                libsumo.lane.setDisallowed(gate, sorted(barred[gate].union(own)))
         has_changed = turns != self.turns
-        self.turns, self._barred = dict(turns), dict(barred)
+        self.turns = dict(turns)
         self._enclaves.clear()
         return has_changed
 

@@ -8,8 +8,9 @@ from .closures import Change, Key
 from .detours import Detours
 from .gates import Gates, barred_by
 from .ground import Ground
-from .notices import say
+from .notices import say, warn
 from .roads import Roads
+from .scenario import libsumo
 
 
 class Roadblocks:
@@ -24,6 +25,9 @@ class Roadblocks:
 
     def prepare(self, time_s: float, tick: int, changes: list[Change]) -> None:
         """Call it before each step, with that step's time and tick."""
+        if changes and libsumo.simulation.getOption("mesosim") == "true":
+            warn(Roadblocks, "no road is closed, since --mesosim cannot restart a parked vehicle")
+            return
         self._to_come += changes
         again = []
         while self._played_before and self._played_before[0].time_s <= time_s:
@@ -35,9 +39,9 @@ class Roadblocks:
             has_changed |= self._set_gates(self._take_due(time_s, tick))
         if has_changed:
             self._detours.review_all()
-        # Also once all are lifted, since a trip may have been routed before that.
+        # Also once all are lifted, since a vehicle may have been teleporting then.
         elif self._closures and self._has_stepped:
-            self._detours.review_newcomers()
+            self._detours.review_new_routes()
         self._has_stepped = True
 
     def _take_due(self, time_s: float, tick: int) -> list[Entry]:

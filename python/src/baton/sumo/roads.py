@@ -1,7 +1,7 @@
 """A network's roads: which of them lie under a shape, and how they join."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,8 +23,6 @@ class Turn(NamedTuple):
 
     source: str
     source_lane: str
-    gate: str
-    """The lane across the junction, or the road's own if the network has none of those."""
 
 
 class Roads:
@@ -40,10 +38,21 @@ class Roads:
         self._lanes = shapely.STRtree(shapely.linestrings(points, indices=owners))
         self.turns_into: dict[str, list[Turn]] = defaultdict(list)
         for lane, road in zip(lanes, self._roads, strict=True):
-            for target, _, _, _, across, *_ in libsumo.lane.getLinks(lane):
-                turn = Turn(road, lane, across or target)
-                self.turns_into[libsumo.lane.getEdgeID(target)].append(turn)
-        self.have_permissions = any(map(libsumo.lane.getDisallowed, lanes))
+            for target, *_ in libsumo.lane.getLinks(lane):
+                self.turns_into[libsumo.lane.getEdgeID(target)].append(Turn(road, lane))
+
+    def within(self, reach_m: float, of: Iterable[str]) -> list[str]:
+        """These roads, and those that end no further than that before one of theirs does."""
+        left_m = dict.fromkeys(of, reach_m)
+        to_search = list(left_m)
+        while to_search:
+            road = to_search.pop()
+            rest_m = left_m[road] - libsumo.lane.getLength(f"{road}_0")
+            for source, _ in self.turns_into.get(road, ()):
+                if rest_m > left_m.get(source, 0):
+                    left_m[source] = rest_m
+                    to_search.append(source)
+        return sorted(left_m)
 
     def under(self, geometry: Mapping[str, Any]) -> list[str]:
         """Those that a GeoJSON polygon or line touches, and those that a line runs along."""

@@ -25,8 +25,6 @@ PEDESTRIAN = "pedestrian"
 WAITING_FOR_A_RIDE = 7
 FLOWS = {"flow", "personFlow", "containerFlow"}
 SAVE_GENERATORS = "--save-state.rng"
-# Or SUMO would end when a vehicle sets off on a route that has since been closed.
-OUTLAST_CLOSURES = "--ignore-route-errors"
 GZIP_MAGIC = b"\x1f\x8b"
 
 
@@ -55,9 +53,8 @@ class Scenario:
     def __init__(self, config: Path, options: Sequence[str]) -> None:
         self._config = config
         self._classes: dict[str, str] = {}
-        for needed in (SAVE_GENERATORS, OUTLAST_CLOSURES):
-            if not any(it.startswith(needed) for it in options):
-                options = [*options, needed]
+        if not any(it.startswith(SAVE_GENERATORS) for it in options):
+            options = [*options, SAVE_GENERATORS]
         with self._plainly():
             libsumo.start(["sumo", "--configuration-file", str(config), *options])
         self.step_s: float = libsumo.simulation.getDeltaT()
