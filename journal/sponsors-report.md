@@ -25,8 +25,16 @@ Beyond 10,000 the longest series lose their words and keep their count, and any 
 
 ## Counts
 
-It counts who is inside at up to about 240 round times, with the gateway's geometry. A running total of arrivals would need every entity at every tick, and could not be checked against `/v1/counts`.
+It counts who is inside at up to about 240 round times, with the gateway's geometry. A running total of entries would need every entity at every tick. So a shelter's arrivals are those inside and those who have been removed there, by its outline at most 16 ticks later.
 The page is made by Maud, which escapes all text. A plot is one SVG polyline whose points are the ticks and counts themselves, so it needs no script or plotting library, and a test reads the figures back from the page.
+
+## A test from outside
+
+- A shelter showed nobody if its simulator removed people on arrival, as SUMO does. A zone that was redrawn off its 68 people, or still had a car, was called empty. A right-to-left override in a name turned the rest of its line backwards. All are mended.
+- A forked drill gave a page with the failed audit and its culprits. The 20 stored recordings, with branches, amendments, pauses and speeds, gave the audit's number of orders. An export has more rows, since it also has bulletins and replayed copies.
+- With real SUMO, a shelter's 6 people and 30 cars equalled the export's removals that Shapely finds in it.
+- Variants of an order log: a last line with no end is left out silently, as an order that was never issued.
+- A growing recording and shares joined by `--with` are read. A lone share, a damaged part, a recording with no tick, and a path that exists or cannot be written are refused.
 
 ## Figures
 

@@ -121,7 +121,7 @@ def test_its_counts_and_plots_are_what_shapely_finds_in_snapshots(past):
         points = dict(map(int, it.split(",")) for it in line.get("points").split())
         level = None
         assert [level := points.get(it["tick"], level) for it in counts] == [
-            it["people"] for it in counts
+            it["people"] + it["people_removed"] * (section == "shelters") for it in counts
         ]
         assert max(points.values()) > 0
 
@@ -146,6 +146,53 @@ def test_a_gap_is_said_and_no_file_is_overwritten(past):
     assert page.xpath("//*[@id='zones']//rect[@class='gap']")
     with pytest.raises(subprocess.CalledProcessError):
         past.world.run("report", "kept", "gap.html")
+
+
+@pytest.fixture(scope="module")
+def small_past(tmp_path_factory):
+    """Nobody leaves the zone, which is moved away. Three arrive, and are removed at once."""
+    with contextlib.ExitStack() as cleanup:
+        world = World(tmp_path_factory.mktemp("baton"), cleanup, waits=True)
+        gateway = world.gateway()
+        world.run("clock", "start")
+
+        def draw(*features):
+            gateway.json("/v1/shapes", {"type": "FeatureCollection", "features": features})
+
+        def wait_for_a_count():
+            then = gateway.json("/v1/time")["tick_due"] + 40
+            eventually(lambda: gateway.json("/v1/snapshot")["tick"] > then, "two more seconds")
+
+        zone, shelter = {"class": "zone"}, {"class": "shelter"}
+        draw(feature("Ridge\u202e", ZONE, **zone), feature("Hall", SHELTER, **shelter))
+        gateway.send(spawn={"kind": "person", "at": HOME})
+        wait_for_a_count()
+        for kind, at in [("person", SAFE), ("person", SAFE), ("vehicle", SAFE), ("person", HOME)]:
+            gateway.send(retire={"id": gateway.send(spawn={"kind": kind, "at": at})})
+        draw(feature("Ridge\u202e", (150.101, -33.499, 150.102, -33.498), **zone))
+        wait_for_a_count()
+        last = json.loads(world.run("clock", "pause", "--json"))["tick"]
+        world.run("record", "kept", "--until", last)
+        told = json.loads(world.run("report", "kept", "report.html", "--json"))
+        return SimpleNamespace(told=told, page=html.parse(world.folder / "report.html"))
+
+
+def test_those_who_are_removed_at_a_shelter_have_arrived(small_past):
+    (line,) = small_past.page.xpath("//*[@id='shelters']//polyline[@class='people']")
+    assert line.get("points").endswith(",2")
+    assert small_past.page.xpath("string(//*[@id='shelters']//b)") == "2"
+    last = small_past.told["areas"][0]["counts"][-1][-1]
+    assert (last["people"], last["people_removed"], last["vehicles_removed"]) == (0, 2, 1)
+
+
+def test_a_zone_that_is_moved_off_its_people_has_not_emptied(small_past):
+    said = small_past.page.xpath("string(//body)")
+    assert "no people" not in said
+    assert "has a new outline" in said
+
+
+def test_a_name_cannot_turn_the_words_after_it_backwards(small_past):
+    assert small_past.page.xpath("string(//*[@id='zones']//h3)") == "Ridge agency-0"
 
 
 @pytest.mark.parametrize("case", ["format-8/killed", "format-9/killed", "format-10/expelled"])

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use baton_protocol::{Entity, Event, Status};
+use baton_protocol::{Entity, Event, Kind, Point, Status};
 use rustc_hash::FxHashMap;
 
 pub use crate::effect::{Answer, Effect, Guests};
@@ -16,8 +16,19 @@ pub struct Ordered {
     pub vehicle: Option<Entity>,
 }
 
-/// Replays one tick, and returns the commands that it answered for good.
-pub(crate) fn orders_of_tick(replay: &mut Replay, events: Vec<Event>) -> Vec<Ordered> {
+/// What was asked of some regions in some ticks.
+#[derive(Default)]
+pub struct Deeds {
+    /// The commands that were answered for good.
+    pub orders: Vec<Ordered>,
+    /// Where each entity was as it was removed, by a command or by its key.
+    pub removals: Vec<(Kind, Point)>,
+}
+
+/// Replays one tick, and adds its deeds.
+pub(crate) fn add_tick(deeds: &mut Deeds, replay: &mut Replay, events: Vec<Event>) {
+    let removed = |it: &Event| if let Event::Retired(id) = it { Some(*id) } else { None };
+    let removed = Vec::from_iter(events.iter().filter_map(removed));
     let leavers = replay.tick_with_leavers(events);
     let answers = mem::take(&mut replay.facts.answers);
     let leavers = FxHashMap::from_iter(leavers.iter().map(|entity| (entity.id, entity)));
@@ -31,5 +42,7 @@ pub(crate) fn orders_of_tick(replay: &mut Replay, events: Vec<Event>) -> Vec<Ord
         };
         Ordered { subject: effect.and_then(Effect::entity).and_then(find), vehicle, answer }
     };
-    answers.into_iter().map(ordered).collect()
+    deeds.orders.extend(answers.into_iter().map(ordered));
+    let removed = removed.iter().filter_map(|id| leavers.get(id));
+    deeds.removals.extend(removed.map(|it| (it.kind, replay.listed(it).position)));
 }

@@ -12,7 +12,7 @@ use crate::{
     digest::Digests,
     happenings::replay_tick,
     log::{Log, Site},
-    orders::{Ordered, orders_of_tick},
+    orders::{Deeds, add_tick},
     proofs::Input,
     replay::Replay,
     served::{History, Served},
@@ -35,7 +35,7 @@ pub struct Begun {
 pub struct Trace {
     pub blocks: Vec<CertifiedBlock>,
     pub happenings: Option<Vec<Happening>>,
-    pub orders: Option<Vec<Ordered>>,
+    pub deeds: Option<Deeds>,
 }
 
 #[derive(Default)]
@@ -148,9 +148,7 @@ impl Region {
                     Some(Trace { happenings: Some(happenings), .. }) => {
                         happenings.extend(replay_tick(replay, self.id, events));
                     }
-                    Some(Trace { orders: Some(orders), .. }) => {
-                        orders.extend(orders_of_tick(replay, events));
-                    }
+                    Some(Trace { deeds: Some(deeds), .. }) => add_tick(deeds, replay, events),
                     _ => replay.tick(events),
                 }
                 header.inspect(|header| replay.check_index(header));

@@ -10,7 +10,7 @@ use cursor::Cursor;
 use crate::{
     Branch, Gap, Happening, Owned, Recording, RecordingError, RivalError, Source, Span, Unvouched,
     log::region_list,
-    orders::Ordered,
+    orders::Deeds,
     recording::Stretch,
     region::{Region, Trace},
     regions::Regions,
@@ -215,13 +215,16 @@ impl Timeline {
         Ok(happenings)
     }
 
-    /// The same for the commands that were applied or rejected. Position reports are not among them.
-    pub fn orders(&mut self, ticks: Span) -> Result<Vec<Ordered>, TimelineError> {
-        let blank = || Trace { orders: Some(Vec::new()), ..Trace::default() };
-        let traces = self.trace(ticks, blank)?.into_iter();
-        let mut orders = Vec::from_iter(traces.flat_map(|trace| trace.orders).flatten());
-        orders.sort_by_cached_key(|order| order.answer.tick);
-        Ok(orders)
+    /// The same for the commands and the removals. Position reports are not among them.
+    pub fn deeds(&mut self, ticks: Span) -> Result<Deeds, TimelineError> {
+        let blank = || Trace { deeds: Some(Deeds::default()), ..Trace::default() };
+        let mut all = Deeds::default();
+        for deeds in self.trace(ticks, blank)?.into_iter().filter_map(|trace| trace.deeds) {
+            all.orders.extend(deeds.orders);
+            all.removals.extend(deeds.removals);
+        }
+        all.orders.sort_by_cached_key(|order| order.answer.tick);
+        Ok(all)
     }
 
     /// What a world that goes on from `tick` begins with. The timeline must be of the whole world.

@@ -34,7 +34,12 @@ pub fn milestones(
     let told = orders.listed.iter().chain(orders.bulk.iter().flat_map(|it| &it.listed));
     let told = told.filter(|it| it.is_milestone);
     all.extend(told.map(|it| (it.tick, format!("{}: {}", it.agency, it.words))));
-    all.extend(areas.iter().filter_map(of_an_area));
+    for area in areas.iter().filter(|it| it.is_zone() || it.is_shelter()) {
+        all.extend(
+            area.redrawn_by.iter().map(|it| (*it, format!("{} has a new outline", area.name))),
+        );
+        all.extend(of_an_area(area));
+    }
     all.push((ticks.end, "The recording ends".into()));
     all.retain(|(tick, _)| ticks.has(*tick));
     all.sort_by_key(|(tick, _)| *tick);
@@ -66,7 +71,7 @@ fn of_an_area(area: &Area) -> Option<(Tick, String)> {
         return Some((area.empty_by()?, format!("{} has no people left", area.name)));
     }
     let mut counts = area.all_counts();
-    counts.next().filter(|first| area.is_shelter() && first.people == 0)?;
-    let reached = counts.find(|it| it.people > 0)?;
+    counts.next().filter(|first| area.is_shelter() && first.people_arrived() == 0)?;
+    let reached = counts.find(|it| it.people_arrived() > 0)?;
     Some((reached.tick, format!("The first people are at {}", area.name)))
 }

@@ -49,7 +49,10 @@ pub fn of(world: &World, schedules: &Schedules, review: &Review) -> String {
             }
         }
     };
-    markup.into_string()
+    // One of these in a name would turn the words that follow it backwards.
+    markup
+        .into_string()
+        .replace(|it| matches!(it, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}'), "")
 }
 
 impl Page<'_> {
@@ -113,7 +116,7 @@ impl Page<'_> {
         };
         let sections = [
             ("zones", "People left in each zone", chosen(Area::is_zone)),
-            ("shelters", "People at each shelter", chosen(Area::is_shelter)),
+            ("shelters", "People arrived at each shelter", chosen(Area::is_shelter)),
             ("others", "People in other areas", chosen(|it| !it.is_zone() && !it.is_shelter())),
         ];
         let every_s = self.review.counted_every / self.axis.world.tick_hz();
@@ -127,6 +130,7 @@ impl Page<'_> {
                     p.quiet {
                         span.people { "People" } ", with those in vehicles, and " span.vehicles { "vehicles" }
                         ", counted every " (grouped(every_s.into())) " s."
+                        @if *id == "shelters" { " Those who are inside have arrived, and so have those who were removed there." }
                     }
                     div.areas { @for (n, area) in areas.iter().enumerate() { (self.area(area, n < PLOTS_MAX)) } }
                 }
@@ -139,19 +143,26 @@ impl Page<'_> {
             let run = |run: &Vec<Count>| run.iter().map(|it| (it.tick, value(it))).collect();
             area.counts.iter().map(run).collect()
         };
+        let [people, vehicles]: [fn(&Count) -> u64; 2] = match area.is_shelter() {
+            true => [Count::people_arrived, Count::vehicles_arrived],
+            false => [|it| it.people, |it| it.vehicles],
+        };
         let ends = area.all_counts().next().zip(area.all_counts().next_back());
         html! {
             figure {
                 figcaption {
                     h3 { (area.name) " " small { (area.agency) } }
                     @if let Some((first, last)) = ends {
-                        (grouped(first.people)) " at " (self.axis.time(first.tick)) ", and "
-                        b { (grouped(last.people)) } " at " (self.axis.time(last.tick)) "."
+                        (grouped(people(first))) " at " (self.axis.time(first.tick)) ", and "
+                        b { (grouped(people(last))) } " at " (self.axis.time(last.tick)) "."
                     }
-                    @if let Some(tick) = area.empty_by() { " Empty by " (self.axis.time(tick)) "." }
+                    @if let Some(tick) = area.redrawn_by.last() { " Last redrawn by " (self.axis.time(*tick)) "." }
+                    @if let Some(tick) = area.empty_by().filter(|_| !area.is_shelter()) {
+                        " It had no people by " (self.axis.time(tick)) "."
+                    }
                 }
                 @if has_plot {
-                    (self.axis.plot(&[("vehicles", runs(|it| it.vehicles)), ("people", runs(|it| it.people))]))
+                    (self.axis.plot(&[("vehicles", runs(vehicles)), ("people", runs(people))]))
                 }
             }
         }

@@ -82,7 +82,9 @@ impl Reader<'_> {
             }
             let end =
                 start.plus(TICKS_AT_ONCE.min(self.every - start.0 % self.every)).min(stretch.end);
-            timeline.orders(Span { start, end })?.iter().for_each(|it| self.book.add(it));
+            let deeds = timeline.deeds(Span { start, end })?;
+            deeds.orders.iter().for_each(|it| self.book.add(it));
+            self.census.note_removals(&deeds.removals, timeline.at(end)?);
             self.reached = end;
             show(end);
         }
