@@ -20,6 +20,9 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Following so many takes a twentieth of a core.
 const LANE_REGIONS_MIN: usize = 64;
+/// Each takes one of its agency's links at a server. So many can read 4,096 busy regions twice as fast as
+/// they are played.
+const LANES_MAX: usize = 8;
 
 /// A ticket, with the lane that gave it. `None` is the main session.
 pub type LaneTicket = (Option<usize>, Ticket);
@@ -58,7 +61,7 @@ impl Lanes {
         options: &Options,
     ) -> Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let count = cores.min(regions.len() / LANE_REGIONS_MIN);
+        let count = count_for(regions.len(), cores);
         if count < 2 {
             return Ok(Self::default());
         }
@@ -122,6 +125,10 @@ impl Lanes {
     }
 }
 
+fn count_for(regions: usize, cores: usize) -> usize {
+    cores.min(regions / LANE_REGIONS_MIN).min(LANES_MAX)
+}
+
 fn run(session: &mut Session, endpoint: &mut Endpoint, until: Moment, news: &mut Vec<News>) {
     turn(session, endpoint, until, news);
     while now().steady < until {
@@ -140,4 +147,10 @@ fn turn(session: &mut Session, endpoint: &mut Endpoint, until: Moment, news: &mu
         }
         news.push(update.news);
     }
+}
+
+#[test]
+fn a_large_machine_does_not_use_up_its_agencys_links() {
+    let counts = [(127, 3), (512, 3), (4_096, 3), (4_096, 64)].map(|it| count_for(it.0, it.1));
+    assert_eq!(counts, [1, 3, 3, 8]);
 }
