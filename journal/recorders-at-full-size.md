@@ -69,6 +69,23 @@ Turns need no lock, and a slow disk stops the reading by itself.
 - Events are hashed twice, and decoded once more only to check them. That is about a quarter of a lane's time.
 - Checkpoints are two fifths of the bytes, and a recording stores them in under a third as many. To pack them on the link would change the protocol.
 
+## Checked from outside
+
+Someone who had not written these changes read them, and tried them on real processes with 128 to 2,048 regions, so always in lanes. A preloaded library made the recorder's syncs slow, hang or fail, and kept a copy of only what had been synced.
+
+| what was done | what came of it |
+| --- | --- |
+| 38 stops by KILL, TERM or a disk error. After 22 of them the folder was put back to what had been synced. | The council's tick was never beyond the disk's. The audit passed, and the exported events were byte for byte those of a recorder that had not been stopped. |
+| A sync that fails, and a disk that fills halfway through a write | It exited with 2 within about a second, and named the part. |
+| A sync that hung for 96 s | Its memory rose from 72 MB to 145, and stayed there. It peaked at 197 as it caught up. |
+| Two shares, through a pause, changes of speed, new keys, moved regions, a halted group and a hold | No gap, and the audit passed. |
+| A recorder cut off for 30 s, a split of its servers, and a server replaced while it was cut off | The same. |
+| Kills and slow syncs for two minutes, while the servers trimmed all that they could | The named recorder had no gap. An unnamed one marked its gap, which the other filled. |
+
+- **Lanes had no limit.** On 32 cores a recorder of 2,048 regions held 33 links at each of eight servers, of the 256 that its agency may have, and took a third of a core in a paused world. There are now at most eight. That number is from the roofline, and was not timed.
+- **A very small link is wasted, as it was before.** On 6 Mbit/s, both the old recorder and the new took 97 MB in 130 s, and still lacked two fifths or more of their 512 first states, which come to 38 MB. Probably each chunk is late, and is asked of several servers. This is left.
+- A recorder that is frozen during its agency's `rekey` is shut out until it is restarted, as the manual says. It only warns, so its service would not restart it.
+
 ## A test that waited for the wrong thing
 
 `a_dead_recorder_does_not_hold_the_world_beside_another_which_fills_its_gap` had failed once under load, and its message was lost. On one core with twelve busy loops it failed in `await_trimmed`. A trace of its world showed two waits whose 60 s began too early.
