@@ -50,3 +50,5 @@ No new test has a fixed port or an assertion on speed.
 | a vast world in a pause | The whole choice is now `Reading::is_played_on`, whose test has each size, each allowed age and both ticks. It failed with the limit ignored. No test runs 4 million entities, so the call in `Live::shared` is tested only for a world that is played on. |
 | `regions_take_turns…` | A new test has the places for 0 to 4 and 10 seeking regions. The rule is new on purpose: each takes one place, and one is always left. Under the old rule one region that could not begin would hold 511 others to one download. |
 | the allocator's crowd | The test reads the size back from the allocator, before, in and after a crowd. It failed with the two sizes swapped. |
+
+A whole run of `.ci/run` on `e1ba5de4`, before these mends, passed on 32 cores with a load of 120 to 540. So each risk above is from reading, and none was seen to fail.
