@@ -58,6 +58,12 @@ impl Dial {
         }
     }
 
+    /// As if a name had been found to have these addresses.
+    #[cfg(test)]
+    pub fn of(addresses: &[SocketAddr]) -> Self {
+        Self { addresses: addresses.into(), ..Self::new("127.0.0.1:1") }
+    }
+
     /// Starts afresh if the name has changed, since how the old one fared says nothing of the new.
     /// Returns the connection that had been made to the old one, if any.
     pub fn move_to(&mut self, name: &str) -> Option<Token> {
@@ -173,7 +179,7 @@ mod tests {
     #[test]
     fn a_server_is_down_only_when_all_its_addresses_have_failed_and_the_last_to_work_comes_first() {
         let addresses = ["[::1]:1", "127.0.0.1:1", "127.0.0.2:1"].map(|it| it.parse().unwrap());
-        let mut dial = Dial { addresses: addresses.into(), ..Dial::new("127.0.0.1:1") };
+        let mut dial = Dial::of(&addresses);
         let fail = |dial: &mut Dial| {
             let address = dial.next_address(Moment(0)).unwrap().unwrap();
             dial.failed(Moment(0), &Ending::Unreachable);

@@ -1,6 +1,10 @@
 //! Cues that wait while their folder is copied, or their world branched.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    process::Command,
+    time::{Duration, SystemTime},
+};
 
 use serde_json::Value;
 
@@ -45,6 +49,11 @@ fn cues_play_in_the_order_in_which_they_were_given_from_a_copy_of_their_folder()
     let copy =
         Command::new("cp").arg("-r").args(["old", "injects"].map(|it| shell.path(it))).status();
     assert!(copy.unwrap().success());
+    // On some file systems `cp` keeps the order in which the files were made, so reverse it.
+    for (row, age_s) in given.iter().zip(1..) {
+        let file = fs::File::open(shell.path(&format!("injects/agency-0/cue-{row}"))).unwrap();
+        file.set_modified(SystemTime::now() - Duration::from_secs(60 * age_s)).unwrap();
+    }
 
     let _up = shell.up(".");
     shell.ok("clock start");

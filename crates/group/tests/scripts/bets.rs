@@ -363,13 +363,30 @@ fn a_later_round_has_no_notices_and_nor_has_its_child() {
     assert_eq!(noticed(&story), [vec![5], vec![], vec![], vec![]]);
 }
 
-#[test]
-fn a_doubtful_seat_sends_no_notice() {
+fn with_a_doubtful_seat() -> Story {
     let mut story = distant();
     story.hold(|letter| matches!(letter.message, Message::Doubt(_)));
     let disk = story[D].disk.clone();
     story.roll_back(D, disk, Fence::Doubted(Height(0)));
     story.measure(D, |_| (30, 0));
+    story
+}
+
+#[test]
+fn a_doubtful_seat_sends_no_notice_of_a_block_that_it_prevotes_ahead() {
+    let mut story = with_a_doubtful_seat();
+    story.hold(|letter| {
+        matches!(letter.message, Message::Doubt(_))
+            || (letter.is(VoteKind::Precommit) && letter.vote().unwrap().height == Height(4))
+    });
+    story.run_until(|story| prevoters(story, 5) == 4);
+    assert_eq!((story[D].height(), story[D].took(Path::PrevotedAhead)), (3, 1));
+    assert_eq!(noticed(&story), [vec![5], vec![5], vec![5], vec![]]);
+}
+
+#[test]
+fn a_doubtful_seat_sends_no_notice() {
+    let mut story = with_a_doubtful_seat();
     story.run_ticks(8);
     assert!(has_backed(&story, D, VoteKind::Precommit, 4) && prevoters(&story, 5) == 4);
     assert_eq!(noticed(&story), [vec![5, 6], vec![5, 6], vec![5, 6], vec![]]);

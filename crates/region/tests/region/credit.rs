@@ -259,7 +259,8 @@ fn a_crowd_that_the_window_of_format_10_holds_goes_on_in_order_under_credit() {
     crossing.run(90, 12, 0);
     assert!(crossing.allowance_in_people() < FIRST_PEOPLE / PACE_LEAST_DIVISOR);
     let BorderStatus { open, held, .. } = crossing.status();
-    assert!(open > 0 && held > 1_000, "{open} open, {held} held");
+    // Credit shrinks too on so small a link. These figures are the window's, and must never change.
+    assert_eq!((crossing.allowance_in_people(), open, held), (18, 560, 1_440));
 
     let amendment = crossing.land.enact(&[Clause::Format11]);
     crossing.land.adopt(amendment, &[A]);

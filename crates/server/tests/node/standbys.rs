@@ -198,6 +198,21 @@ fn a_stolen_standby_needs_the_fresh_word_of_f_plus_1_mates_of_its_own_agencys_se
     assert!(!is_enacted(&forged), "forged word");
 }
 
+/// An agency that sits in the group is also refused because it would have two seats there.
+#[test]
+fn a_standby_of_an_agency_from_outside_the_group_takes_no_seat_whatever_the_mates_say() {
+    let mut crews = Crews::with(|charter| {
+        charter.servers[usize::from(SPARE)].agency = AgencyId(4);
+        charter.limits.standby_s = (WAIT_MS / 1_000) as u32;
+    });
+    crews.switch_on(SPARE);
+    crews.run_ms(1_000);
+    let message = Message::Council(CouncilMessage::Bill(takeover(&crews, DEAD, &[5, 6], 0)));
+    (0..4).for_each(|seat| crews.tell(SPARE, seat, HOME, message.clone()));
+    crews.run_ms(3_000);
+    assert_eq!(epoch(&crews), 0);
+}
+
 #[test]
 fn a_draft_that_was_signed_before_a_takeover_is_enacted_after_it_and_only_once() {
     let mut crews = with_standby();

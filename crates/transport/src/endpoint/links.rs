@@ -255,3 +255,24 @@ impl Endpoint {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+    use crate::dial::Dial;
+
+    #[test]
+    fn a_server_is_reported_down_only_once_its_last_address_has_failed() {
+        let (fixture, server) = (Fixture::grid(1, 1, 1), ServerId(0));
+        let mut endpoint = Endpoint::new(fixture.world, &fixture.agency_keys[0], None).unwrap();
+        let addresses = ["[::1]:1", "127.0.0.1:1"].map(|it| it.parse().unwrap());
+        endpoint.dials.insert(server, Dial::of(&addresses));
+        for reported in [&[][..], &[LinkEvent::Down(Link::Server(server))]] {
+            endpoint.dials.get_mut(&server).unwrap().next_address(Moment(0)).unwrap();
+            endpoint.redial(server, &Ending::Unreachable);
+            assert_eq!(endpoint.events, reported);
+        }
+    }
+}
