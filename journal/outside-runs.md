@@ -816,15 +816,16 @@ The kernel's log shows that, and the clients of another world logged a step of 2
 
 ## The first densities
 
-These runs were made while the check of densities was written. All had no faults.
+These runs were made while the check of densities was written. Only the last had faults.
 
 | code | seed | result |
 | --- | --- | --- |
 | a draft of e8efeb10 | 140000, 30 s | **reported 393 broken** 9 times in 438 densities |
 | with G2020 mended | 1, as in the self-test | **reported 393 broken** 4 times in 278 |
 | the same | 150000, 30 s | held, 334 densities |
+| 281ae96e, which lacks that fix | 140005, `--seconds 60 --only none --only starve --only split`, with the mended check | **broke 393** 5 times in 1,153 densities: [G2020](bugs/G2020-counted-twice-through-a-corner.md) |
 
-Both were errors of the new check. One who has left for a region that the grid lacks counts where it stopped at the border, and the check looked where it was at its release, a tick earlier.
+The first two were errors of the new check. One who has left for a region that the grid lacks counts where it stopped at the border, and the check looked where it was at its release, a tick earlier.
 If it is accepted at once, no export shows that last step. So the check now allows any cell of the source within one tick's travel, for that one count. Both records then hold.
 
 ## Tried by hand, on real processes

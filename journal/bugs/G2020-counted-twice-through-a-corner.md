@@ -2,10 +2,10 @@
 
 **State:** fixed
 
-**Found by.** Reasoning, in [the entry on densities](../one-tick-densities.md). A test with real regions and slow borders then showed it.
+**Found by.** Reasoning, in [the entry on densities](../one-tick-densities.md). A test with real regions and slow borders then showed it, and so did the witness on real processes.
 
 **How it showed.** A density of three regions at a corner counted 38 where there were 37. It takes a box, a list of regions, or a region that is `loading`, and a verdict that is slower than the next crossing.
-A calm run of the witness did not show it in 438 densities. Its nine complaints were [its own error](../outside-runs.md#the-first-densities).
+With splits and starved servers, [5 of the witness's 1,153 densities](../outside-runs.md#the-first-densities) had too many. A calm run had none in 438.
 
 **Cause.** A release into a region that the grid lacks has no known verdict, so it counts at its source. That region had passed the entity on to a third before the source had heard, and the third counted it too.
 
