@@ -1033,4 +1033,5 @@ open at format 10.
 - [W901](W901-a-test-assumed-a-quick-disk.md): A test assumed that checkpoints are written at once
 - [W1000](W1000-the-witness-waited-for-its-own-liar.md): The witness waited in vain for exit code 0 after its own liar was convicted
 - [W1100](W1100-a-grind-outlasted-its-end.md): The junk of `grind` outlasted the attack, and kept its own server from catching up
+- [W2022](W2022-a-wide-history-takes-longer.md): The witness gave a new disk 20 s to fetch the history of 33 regions
 - [W2140](W2140-a-drill-compared-two-runs.md): A drill compared the speed of two runs
