@@ -3,7 +3,11 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../lab/promises.md). Add new runs at the end.
 
-The latest check had 20 runs of the witness on `2c51e85b`, all with gRPC, on a machine that had about three times as much work as cores. They had 959 faults and 184,114 acknowledged commands.
+The latest check had 20 runs of the witness and 5 of the outsider on `d861d64b`, with priority on eight cores of a busy machine. The witness's had 550 faults, 70,563 acknowledged commands, 2,458 calls given up and 24,425 densities.
+23 held, one met the known issue O30, and one an error of the witness. None showed lost data or a wrong answer. Up to seed 141004, the liars were built at about `d01c5945`.
+Few densities had some regions `loading` beside others, and none of those was from certified squares.
+
+An earlier check had 20 runs of the witness on `2c51e85b`, all with gRPC, on a machine that had about three times as much work as cores. They had 959 faults and 184,114 acknowledged commands.
 15 held, and five ended early by [one error of the witness](bugs/W1000-the-witness-waited-for-its-own-liar.md). With that mended, those five held. None showed lost data or a wrong answer.
 
 The check of the one vote had 19 runs, 6 on `1754ce76` and 13 on `b42098a4`: 13 of the witness, all with gRPC, and 6 of the outsider, on eight cores that other work shared. The witness's had 604 faults and 83,477 acknowledged commands.
@@ -595,6 +599,32 @@ That gap and two others are closed: see [W1](bugs/W1-witness-passed-unchecked.md
 | 32770cc, with the fixes of `previews.md` | witness | 120611, 120612 | `--seconds 90`, with previews forced on at any distance | held, 5 and 6 rounds |
 | 32770cc6 | witness | 130000 | `--seconds 70 --only leave_to_a_standby` | held, 3 rounds, each with a takeover |
 | a draft of 4534dae5 | witness | 51851 | `--seconds 100`, with gRPC, and 243 finds by name | held, 5 rounds |
+| d861d64b | witness | 141001 | `--seconds 90` | held, 4 rounds |
+| d861d64b | witness | 141002 | `--seconds 90` | held, 4 rounds |
+| d861d64b | witness | 141003 | `--seconds 90` | held, 6 rounds, 1 with a takeover |
+| d861d64b | witness | 141004 | `--seconds 90` | held, 6 rounds |
+| d861d64b | witness | 141005 | `--seconds 90` | held, 4 rounds |
+| d861d64b | witness | 141006 | `--seconds 90` | held, 6 rounds |
+| d861d64b | witness | 141007 | `--seconds 90` | **broke 30** in round 3, by the known issue [O30](bugs/O30-an-old-disk-in-a-power-cut-of-all.md) |
+| d861d64b | witness | 141008 | `--seconds 90` | held, 4 rounds |
+| d861d64b | witness | 141009 | `--seconds 90` | held, 5 rounds |
+| d861d64b | witness | 141010 | `--seconds 90` | held, 4 rounds |
+| d861d64b | witness | 141011 | `--seconds 90` | held, 3 rounds |
+| d861d64b | witness | 141012 | `--seconds 90` | held, 3 rounds |
+| d861d64b | witness | 141013 | `--seconds 90` | held, 5 rounds |
+| d861d64b | witness | 141014 | `--seconds 90` | held, 4 rounds, 1 with a takeover |
+| d861d64b | witness | 141015 | `--seconds 90` | held, 3 rounds |
+| d861d64b | witness | 141016 | `--seconds 90` | held, 3 rounds |
+| d861d64b | witness | 141017 | `--seconds 90 --only leave_to_a_standby` | held, 3 rounds, 3 with a takeover |
+| d861d64b | witness | 141018 | `--seconds 90 --only starve --only split_for_long --only stall_groups_in_turn` | held, 3 rounds |
+| d861d64b | witness | 151001 | `--seconds 90`, 66 regions | held, 3 rounds |
+| d861d64b | witness | 151002 | `--seconds 90`, 66 regions | **reported 30 broken** in round 1, by an error of the witness ([W2022](bugs/W2022-a-wide-history-takes-longer.md)) |
+| d861d64b | outsider | 19001 | `--duration 60` | held |
+| d861d64b | outsider | 19002 | `--duration 60`, f = 2 | held |
+| d861d64b | outsider | 19003 | `--duration 60` | held |
+| d861d64b | outsider | 19004 | `--duration 60` | held |
+| d861d64b | outsider | 19006 | `--duration 60` | held |
+| d861d64b | witness | 151003 | `--seconds 90 --only empty_disk --only split --only long_halt`, 66 regions | held, 3 rounds, with W2022 mended |
 
 An author of fixes also ran the witness of `b7cb232` on `c800f46`, less the fix of A50. Seeds 72, 7701, 7705, 9701, 9702, 9704 and 9705 held.
 Seed 200, with `--seconds 100 --only slow_outage --only none`, **reported 53 broken**: the run ended while a `retire` row was in the wait that [A21](bugs/A21-an-id-that-two-entities-have.md) added.
@@ -848,10 +878,12 @@ If it is accepted at once, no export shows that last step. So the check now allo
 | 686f891 | 480, 482 | An expired person was imported again. The order log was deleted while the gateway ran. | Failed: G1811 and G1812. |
 | 580db254 | 28, 30 | Four servers of a debug build had eight segments each. One was restarted beside a frozen mate, and then killed seven times within 1.2 s of its launch. All were killed twice. Before the second start, one old segment was damaged, one deleted and one overwritten with the next, on three servers. One disk was then rolled back. | Held, in one run. The group waited 1.7 s. Old ticks were watched and recorded right after starts with no gap, each damaged server warned, the old disk was noticed, and all 27 acknowledged entities were there once. |
 | 580db254 | 28 | Three stored worlds of format 10 were each started, stopped and started again. | Held. Each matched what it had stored, and went on. |
+| d861d64b | 390 to 393 | `tests/wide_faults.py`, with 57 refusals. | Held: 232 tables, 1,662 snapshots and finds, and 4 grids. |
 
 ## What no outside check tests
 
 - **Not at all:** 62 (a busy machine makes honest leaders late) and 65 (after a fork there is no one history to replay). Simulated time and the drills cover them.
+- **Only by their own tests:** 365, 395 and 500 to 506.
 - **Only by hand, above:** 50's limits on seats, 64's quota of entities, 67's other world, a real full disk, Parquet, and a branch that runs for more than 3 s.
 - **In part:** 6 (no invalid entity in a batch), 11 (only the drill's imitation of a power cut), 17 (runs are shorter than five minutes), 44 (no agency attacks the clock),
   51 (one retired key, and not a roster's worth), 56 (no forged recording), 61 (no stampede) and 63 (that a group goes on, and not the shares).
