@@ -87,7 +87,10 @@ fn a_group_that_misses_a_pause_plays_no_more_than_its_lease_of_the_night() {
     let mut crews = Crews::with(|charter| charter.limits.lease_s = 30);
     let leased = crews.entry(4).leased;
     crews.change(Pause);
-    crews.run_split(3_600_000, 4..8);
+    for _minute in 0..60 {
+        crews.run_split(60_000, 4..8);
+        assert!(crews.ticks().iter().all(|it| *it <= leased.0), "{:?}", crews.ticks());
+    }
     crews.run_ms(5_000);
     assert_eq!((crews.ticks(), crews.last_ticks()), (vec![leased.0], vec![Some(leased.0)]));
     assert!(leased < Tick(20 * 42));

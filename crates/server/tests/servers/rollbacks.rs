@@ -682,6 +682,11 @@ fn an_old_disk_is_no_survivor_for_trusted_disks_to_follow() {
 /// `B` was taken for lost, and is back with the only lock on a block that has a certificate.
 #[test]
 fn too_many_trusted_disks_do_not_outvote_a_survivors_lock() {
+    // Only a polka of a later round than the lock's could end it, so the first round also has to fail.
+    [false, true].into_iter().for_each(lock_outlasts_trusted_disks);
+}
+
+fn lock_outlasts_trusted_disks(is_first_proposal_lost: bool) {
     let mut group = Group::new();
     let open = group.status(A).height.next();
     group.cut_off = vec![A];
@@ -703,7 +708,11 @@ fn too_many_trusted_disks_do_not_outvote_a_survivors_lock() {
     [C, D].into_iter().for_each(|server| group.trust(server, Trust::WithoutLoss));
     group.cut_off = vec![];
     group.run_losing(3_000, |from, _, it| {
-        from == B && matches!(it, Message::Vote(_) | Message::Polka { .. })
+        let is_first =
+            |it: &Vote| it.round == Round(0) && matches!(it.kind, VoteKind::Proposal { .. });
+        let is_of_first = matches!(it, Message::Vote(signed) if is_first(&signed.vote));
+        (is_first_proposal_lost && is_of_first)
+            || (from == B && matches!(it, Message::Vote(_) | Message::Polka { .. }))
     });
     group.run_ms(10_000, |_, _| false);
     assert!(group.status(A).height > open);
