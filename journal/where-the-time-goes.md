@@ -74,6 +74,10 @@ Why do the recorders, the pages' gateway, the feeders and the judge fall behind?
 
 Those four have been mended on one machine. Do the five minutes now get a verdict? And how does the new code compare with `e46d6d56` when both are played in turn on the same hosts, which differ too much for any other comparison?
 
+## An eighth question
+
+Threads wait for a core twice as long as they run. If that is what stands in the way, the same world on twice the machines must be much quicker. Is it?
+
 ## After the changes
 
 Each column is one audited run, counted as above by [`lab/rehearsal`](../lab/rehearsal/README.md), and every command was answered. `8fe805de` was built with no LTO, and `71648103` with the profile `dist`.
