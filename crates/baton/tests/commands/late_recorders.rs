@@ -124,6 +124,8 @@ fn a_recorder_goes_on_after_many_times_keep_ticks() {
     let later = tick() + 3_000;
     eventually(|| (tick() > later).then_some(()));
     assert_eq!(shell.run("status --json").json()["recorders_at_risk"], json!([]));
+    // Until then no server trims anything.
+    await_full_segments(&shell);
     assert_eq!(shell.json(&format!("record kept --until {later}"))["ticks"][0], 0);
     assert!(shell.json("audit kept")["ticks_checked"].as_u64() >= Some(later));
 }
