@@ -128,8 +128,8 @@ Refitting them all would tie every move of code to bugs that guard only a timer.
 | ---: | ---: | ---: | ---: | ---: |
 | 481 | 78 | 29 | 16 | 575 |
 
-**None has been run since.** All 575 fit, and pass `cargo check` when planted in batches of edits that do not overlap. That does not show that a test catches them.
-The tests of the new bugs were chosen by reading. An old bug may also have become harmless, or be hidden by a new guard. The last whole run is the one above.
+**None was run at the time.** All 575 fitted, and passed `cargo check` when planted in batches of edits that do not overlap. That does not show that a test catches them.
+The tests of the new bugs were chosen by reading. An old bug may also have become harmless, or be hidden by a new guard. [The next whole run](#the-whole-run-at-9faa86a0) tried them.
 
 **Refitted,** with the same meaning: the misfits about votes and their syncs, old and copied disks, rot, trimming, certificates, the clock's entries, pauses and rosters.
 So were those that let a liar keep the lead, or memory or a disk grow without bound, or that leave a server or a command stuck.
@@ -152,3 +152,43 @@ So were those that let a liar keep the lead, or memory or a disk grow without bo
 | M160: a restart forgets the recorders | Dropped. "An entry is lost when its segment is trimmed" and "a server trims what a named recorder lacks" stand for it. |
 
 **New:** six in `given-up.toml`, six in `recorders.toml`, three in `convictions.toml`, and one in `final-pause.toml` for a roster that is seated after a pause was planned.
+
+## The whole run, at `9faa86a0`
+
+| bugs | caught | missed | timed out | did not build | unsound |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 697 | 685 | 7 | 2 | 2 | 1 |
+
+No fault of the product was found, and no bug was deleted. It took two hours on an overloaded machine, of which the tests with no bug took 45 minutes at the lowest priority.
+Five trees passed 35 GB, so their old incremental caches were again pruned from outside.
+
+Each test below was seen to pass, and to fail with its bug.
+
+| bug | why it escaped | what catches it now |
+| --- | --- | --- |
+| a trusted disk prevotes before the survivors | The disks prevoted a rival in round 0, which is below the survivor's lock and ends nothing. | The same test, which also runs with the first proposal lost. With the bug, they then precommit a rival of a certified block. |
+| a standby takes the seats of another agency's server | That agency would have had two seats in the group, which is refused too. | `a_standby_of_an_agency_from_outside_the_group_…`. With the bug, the takeover is enacted. |
+| blocks of format 10 are executed with credit | The test asked only that the allowance shrinks, and credit shrinks too. | The same test, which pins today's figures. So does `blocks_of_formats_9_and_10_execute_as_they_did`, whose hashes are the releases'. |
+| M160: a server ignores its budget | The recorder has a name, so its ticks are kept anyway. And the test ended before anything was trimmed. | `a_server_keeps_its_first_blocks_if_it_has_a_budget_for_them`, in made-up time. |
+| M161: a cue's moment is its file's time | Presumably `cp` kept the order in which the files were made. | The same test, which reverses their times, and an existing unit test. |
+| M167: a server is down when its first address fails | The test repeats `status` until it once succeeds. | A unit test of the endpoint. |
+| a doubtful seat gives notice ahead | By reading, that seat never prevoted ahead, and its other notices have a second guard. | `a_doubtful_seat_sends_no_notice_of_a_block_that_it_prevotes_ahead`. |
+| late votes earn a slow server no time | It timed out. The test allowed two hours of made-up time, and needs 231 s. | The same test, which allows 600 s. |
+| a server plays on past its lease | It timed out. The test played an hour before it looked. | The same test, which also looks each minute. |
+| the clock does not leap to a region that has missed a pause | Unsound: with no bug, its test did not end in 300 s at the lowest priority. | The same test, unchanged. At normal priority it passes, and fails with the bug. |
+| M163: a branch has the members of its tick, retired or not; a list is signed for a region that shows no blocks | They did not build. | The same tests. The bugs are refitted. |
+
+Four tests left their bugs' lists: those of the standby, M160, M167 and the doubtful seat. All still run, and each catches a new, wider bug in `doubled.toml`. That makes 701 bugs. No second reader has checked these four.
+
+One wrong guess: that the name alone hid M160. Its wider bug was missed too, until `a_recorder_goes_on_after_many_times_keep_ticks` waited for a segment to fill.
+
+### Tried again on newer code
+
+| commit | bugs | outcome |
+| --- | --- | --- |
+| `90250d04` | 20: those of `simulator.toml`, and a namesake | All were caught. |
+| `94d65c56`, with the first mends | 103: mended, or quoting a file that had changed | 102 were caught. The doubtful seat's had yet to be mended. |
+| `5c811b61` | 19: mended, new, unsound, or quoting a file that had changed again | 18 were caught. The wider bug of M160 was caught once its test was mended. |
+
+So each of the 701 has been caught with the files that it quotes as they are at `5c811b61`. But `make planted` has not passed in one run.
+About 570 were tried only at `9faa86a0`, and a later change to another file could hide one of those.
