@@ -166,6 +166,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [bugs](bugs.md): the earlier bugs, with how each was found, its cause and its test.
 - [bugs-at-format-10](bugs-at-format-10.md): the state of the bugs, the seeds and the leads at `e46d6d56`.
 - [five-seeds](five-seeds.md): five seeds that failed at format 10, each traced to a known delay.
+- [seeds-of-format-11](seeds-of-format-11.md): 38 of about 43,700 new seeds failed, none by a loss or a wrong answer, and most were not traced.
 - [format10](format10.md): a block's edition names the rules that it is played by.
 - [older-faults](older-faults.md): the faults, limits and loosened tests that were known at `066d6f8d`, with ids that begin with K.
 - [unlanded](unlanded.md): what became of the work after `066d6f8d` that was refused.

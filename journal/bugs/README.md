@@ -58,6 +58,10 @@ open at format 10.
 - [L1932](L1932-the-evacuation-takes-too-much-memory.md): The evacuation's servers take more memory than their bound
 - [L1933](L1933-late-machines-overfill-a-full-link.md): Late machines overfill a link that is really full
 - [L2142](L2142-a-liars-rejoins-in-a-pause-move-the-lead.md): A liar's requests to rejoin in a pause can move the lead
+- [L2300](L2300-a-leader-hands-over-beside-a-liar.md): Beside a liar, an honest leader sometimes hands over a calm region
+- [L2301](L2301-a-closing-snapshot-did-not-come.md): Beside a silent server, a snapshot of the whole world did not come
+- [L2302](L2302-a-late-pause-fails-the-closing-reports.md): The judge does not allow for reports that a late pause makes unknown
+- [L2303](L2303-two-backlogs-outlast-the-judge.md): After a storm, a backlog of ticks or of reports can take over 15 s to drain
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M2141](M2141-failed-rounds-slow-a-council.md): After many failed rounds, each silent proposer holds the council up for seconds
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
