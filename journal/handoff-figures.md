@@ -86,6 +86,31 @@ The same again, with `9faa86a0`. All audits passed, and every command was answer
 **Beside a lying agency the new code is no quicker, and perhaps a little slower.** A bet needs notices from all four seats, so one liar next door takes its gain away, and the tail there is made of failed rounds. That is from the design, and was not traced.
 `evacuation-x4` needs 18 cores for its servers, and its clients and audit take most of the rest. So it still measures a full machine.
 
+## The curves
+
+`lab/suite/curves.py` ran with each in turn, three times. These are p99 handoffs, and a transfer is up to 50 more. No run waited over 9 s for its host.
+
+| `field`: round trip, ms | `e46d6d56` | `e1ba5de4` |
+| --- | --- | --- |
+| 10 | 26; 26; 26 | 36; 36; 31 |
+| 20 | 92; 89; 92 | 19; 18; 18 |
+| 30 | 95; 95; 97 | 154; 24; 24 |
+| 40 | 112; 111; 110 | 88; 87; 87 |
+| 50 | 171; 171; 170 | 92; 83; 101 |
+| 70 | 303; 290; 292 | 234; 239; 236 |
+| 100 | 449; 447; 439 | 368; 371; 353 |
+| 150 | 670; 673; 674 | 551; 568; 566 |
+
+| `one-border`, for 6 s: crossings a second | `e46d6d56` | `e1ba5de4` |
+| --- | --- | --- |
+| 15,000 | 151; 150; 150 | 77; 76; 75 |
+| 30,000 | 189; 182; 194 | 92; 101; 106 |
+| 60,000 | 260; 241; 281 | 147; 140; 201 |
+| 120,000 | 3,638; 3,135; 3,314 | 300; 274; 260 |
+| 200,000 | 8,930; 8,690; 9,933 | 643; 1,832; 641 |
+
+At 10 ms the new code is slower, and one run at 30 ms lost the whole gain. Neither was traced. Beyond 50 ms a height takes more than a tick, and only one is in flight.
+
 ## Earlier figures of `e46d6d56`
 
 An AMD EPYC of 32 cores ran 2 million entities on 40 servers, with the clients and the audit: `baton-lab run scenarios/NAME.toml --set duration_s=25`. The `field` scenarios imitate links of 30 ms.

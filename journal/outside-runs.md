@@ -637,6 +637,17 @@ With the recall that replaced that wait, the same run holds every promise.
 | a3db8051, before its last rebase | witness | 95183, 131830, 131831 | `--seconds` 130, 150 and 100, with only operations that amend or pause | held, 7, 6 and 8 rounds |
 | the same | witness | 131832 | `--seconds 50 --only empty_disk_in_a_pause` | **reported 33 broken**: it waited for a disk to be `rejoining`, which [now passes by itself](blocks-without-ticks.md). With that wait mended, the seed held, 2 rounds |
 | with M1830 to A1833 mended | outsider | 1 | as in `make test`, on an overloaded machine | **no verdict**: it was stopped after seven minutes |
+| d54666e5 | witness | 142001 | `--seconds 90` | held, 4 rounds |
+| d54666e5 | witness | 142002 | `--seconds 90` | held, 4 rounds |
+| d54666e5 | witness | 142003 | `--seconds 90` | held, 4 rounds |
+| d54666e5 | witness | 142004 | `--seconds 90` | held, 3 rounds |
+| d54666e5 | witness | 142005 | `--seconds 90` | held, 4 rounds |
+| d54666e5 | witness | 142006 | `--seconds 90` | held, 3 rounds |
+| d54666e5 | witness | 142007 | `--seconds 90` | held, 6 rounds |
+| d54666e5 | witness | 152001 | `--seconds 90 --only split_for_long --only nothing`, 66 regions | held, 1 rounds |
+| d54666e5 | witness | 152002 | `--seconds 90`, 66 regions | held, 2 rounds, 1 with a takeover |
+| d54666e5 | outsider | 19007 | `--duration 60` | held |
+| d54666e5 | outsider | 19009 | `--duration 60` | held |
 
 ## The late commands of seed 18702
 

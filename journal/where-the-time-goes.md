@@ -154,3 +154,87 @@ The judge took in only half of real time, and was killed when it had filled its 
 | a snapshot of 1,024 regions | timed out after 98 s |
 
 Why the recorders fell behind was not traced. In the run of 100 s, whose reports nearly all failed, they had kept within 6.3 s.
+
+It has since been traced: see [the recorders](recorders-at-full-size.md), [the judge](late-judge.md), [the writers](late-writers.md), [the pages](many-pages.md) and [wide reads](wide-reads.md).
+
+## Format 11 and format 10 on the same hosts
+
+`765e33bf` and `e46d6d56` were played in turn on one cluster, both with the profile `dist`, as root. The median host took 4 to 10% of its machine, and the worst 41 to 61%. No run broke a promise.
+Two of the old code's peaks and its calm did not finish their work in time, so their audits are incomplete. Figures are p99s in ms, in the order of the runs.
+
+| | `e46d6d56` | `765e33bf` | aim |
+| --- | --- | --- | --- |
+| **peak:** the stampede's handoff | 8,755; 4,778; 10,501 | **640; 277; 342** | 300, met once |
+| the other handoffs | 14,336; 1,676; 2,207 | 1,006; **2,647**; 573 | |
+| transfer, of all | 14,152; 3,979; 8,647 | 1,046; 2,657; 615 | |
+| command | 70,998; 69,033; 69,707 | 1,150; 11,577; 10,889 | |
+| commands with no answer | 2.8; 1.0; 1.3 million | none | none |
+| longest stall beside the liars | 46,524; 3,996; 47,050 | 2,040; 3,843; 471 | 400, missed |
+| the split heals in | never; 2,633; never | 1,463; 1,237; 797 | 1,000, met once |
+| servers' cores | 138; 136; 134 | 128; 128; 131 | 80, missed |
+| the busiest agency's Mbit/s | 475; 463; 518 | 555; 579; 544 | 350, missed |
+| **calm,** one run each: handoff; transfer | 18,199; 18,246 | 521; 571 | 100, missed |
+| command; those with no answer | 56,349; 657,831 | 919; none | 250, missed |
+
+The old code did far worse here than in its first runs, whose calm was 641. So these hosts were worse, and the new code's calm of 338 at `71648103` was luck of the same kind.
+The stampede's gain includes [its servers' priority](crowds-first.md), which was not switched off for comparison, and may be part of why the other handoffs are later than the crowd's.
+
+The next table is of the new code, counted as above. Each cell is the typical figure, and then the slowest 1%. The last two columns had 72 machines, with half the link each.
+
+| ms | limit | calm | best peak | worst peak | calm on 72 | peak on 72 |
+| --- | --- | --- | --- | --- | --- | --- |
+| handoff outside the stampede | 15 | 87; 521 | 86; 573 | 96; 2,647 | 75; 2,075 | 90; 753 |
+| handoff in the stampede | 15 | | 127; 342 | 143; 277 | | 315; 565 |
+| transfer | 65 | 137; 571 | 138; 615 | 150; 2,657 | 125; 2,125 | 143; 791 |
+| command | 87 | 208; 919 | 208; 10,889 | 220; 11,577 | 198; 16,417 | 227; 7,309 |
+| *phase:* a client has the release | 15 | 66; 402 | 66; 434 | 72; 1,940 | 52; 1,881 | 69; 623 |
+| *phase:* and then the verdict | 50 | 58; 345 | 57; 311 | 59; 854 | 55; 434 | 56; 369 |
+| *each tick:* half of the groups have finished | 15 | 67; 98 | 64; 166 | 69; 195 | 52; 84 | 68; 152 |
+| *each tick:* 90% have | 15 | 174; 379 | 146; 371 | 335; 2,444 | 253; 650 | 187; 436 |
+| *each tick:* the last has | 15 | 399; 1,066 | 399; 1,133 | 985; 4,665 | 1,486; 4,268 | 595; 2,094 |
+| the median host took; the worst | | 7%; 50% | 6%; 54% | 10%; 55% | 17%; 71% | 22%; 64% |
+| *a voting thread in the first 90%:* computes; sends | | 12%; 2% | 12%; 3% | 12%; 3% | 14%; 3% | 14%; 3% |
+| waits for a core; for its host | | 27%; 4% | 26%; 3% | 26%; 3% | 12%; 13% | 11%; 12% |
+| waits for the disk; for peers or the clock | | 7%; 48% | 8%; 49% | 8%; 48% | 8%; 50% | 9%; 51% |
+
+**A wrong guess.** We expected twice the machines to remove most of the miss. The wait for a core fell from 27% to 12%, but the hosts took three times as much, and the tail was no better. So that test neither proves nor refutes it.
+
+**Why the last were last.** In the worst peak, the last groups were held up by cores and hosts for 60% of the time, and made under a third of the usual blocks. Their servers shared machines.
+In the best peak and on 72 machines, the last groups mostly made their blocks, and were neighbours on the map. That points at their observer, and on 72 machines two drivers whose hosts took 56% were 3 to 4 s late.
+**The commands' tail is mostly the drivers'.** In the best peak, the median driver's p99 was 636 ms. The two whose hosts took 37 and 51% had 8,926 and 30,567, with their commanders awake for 93 to 95% of the time.
+
+**What stops each miss.**
+
+| miss | what stands in the way |
+| --- | --- |
+| handoffs, stalls and healing | A group with two slow hosts is as slow as the better of them, and nothing moves a seat off a slow machine. A hundredth of the crossings is two groups' worth. |
+| the typical handoff, six times the limit | Threads wait for a core twice as long as they run, and each machine's tunnel is one thread that is 80 to 90% busy. |
+| commands | A client writes on one thread, which needs half a core here. With less it is seconds late, though it [no longer collapses](late-writers.md). |
+| cores | A server takes [three times its roofline](remaining-costs.md#the-distance-to-the-roofline), and its profile is flat. Notices and previews cost most of what [was saved](packets.md). |
+| the link | More goes to clients than between servers, since a writer [reads all notices](visits.md) of its regions. |
+
+## The five minutes, at `2a3e9ae8`
+
+This is one run of the whole of `cinderline-field.toml`, with drivers of 8 cores, eight recorders, 500 pages and a reader. **Every promise held, and every command was answered, but the machines were overloaded.**
+It had 89 million handoffs, 118 million commands and 300 million reports. The judge was up to 125 s behind, and took 24 GB.
+
+| ms | limit | typical | slowest 1% |
+| --- | --- | --- | --- |
+| handoff outside the stampede, with the split's | 15 | 237 | 4,278 |
+| handoff in the stampede | 15 | 246 | 801 |
+| transfer | 65 | 287 | 4,300 |
+| command | 87 | 313 | 23,770 |
+| position report | 62 | 494 | 29,967 |
+| *each tick:* half of the groups; 90%; the last | 15 | 165; 598; 1,773 | 1,482; 3,193; 20,218 |
+
+| | |
+| --- | --- |
+| servers | 148 cores, and 740 Mbit/s from the busiest agency. A voting thread computed for 14% of the time, sent for 3%, and waited for a core for 38%, its host 3%, the disk 4% and peers 38%. |
+| faults | The longest stall was 9.5 s. The split's backlog was gone in a few seconds, but its regions were not all within three ticks of the clock at once for 175 s. |
+| reports | 86% were applied, 14% superseded, and 0.2% failed. All but one failure were one driver's, whose host took 36%. |
+| recorders | **1.2 s behind, and at worst 9.3,** where they had been up to 320. |
+| 500 pages | The gateway took 5.6 cores and 12.5 GB. **Half of the views were refused,** and the median wait was 10 s. A page took 0.2 to 0.66 Mbit/s. Only 2 of 26 could be checked, and they were right. |
+| a new gateway, whose host took 42% | The density took 5.3 s. A name took 3.5 s from cold, and then 1.3. A watch of all aircraft lagged 891 ms at p99. A snapshot of 10.6 million took 172 s, and its check against the command line did not end in time. |
+
+The last groups were those that the split had cut off, or their neighbours. **One gateway of 8 cores cannot show this world to 500 pages that look everywhere.** Following their third of it takes about three cores, and drawing gets too little of the rest.
+It takes servers that send tiles, or several gateways.

@@ -18,3 +18,5 @@ So a budget that holds under twice `keep_ticks` and three checkpoints can still 
 **Tried again.** With no renewal at all, the disk keeps to its budget after a restart, and the tests of the store, the node, long halts and disk faults pass. So none of those guards the renewal.
 It was not kept. It drops all that the narrower rule above dropped, and more, and a client that loses ticks is worse than a disk that is over its budget for some minutes.
 A client that was almost `keep_ticks` behind can have that time again only if the disk holds twice as much. What is left to try is to renew only the ticks of regions that were halted, with the simulator as judge.
+
+**At `765e33bf`** the script that first showed it gave 256 to 258 MiB in three runs, where `e46d6d56` gave 227 in two. Why it is worse was not traced.

@@ -14,3 +14,5 @@
 **Cost.** In the wide world, another delay that overlaps with a server's restoring is not timed. The round `empty_disk_in_a_pause` keeps its own 20 s, so it can still report this.
 
 **Tests.** The seed was not run again, and a new one with empty disks was. No second reader has checked this change yet.
+
+**A second reading.** The allowance is the manual's own, and applies only while every server votes and one is fetching history. The small worlds, which are all that existed before, keep their 20 s.
