@@ -18,7 +18,8 @@ package: web
 	python3 -m deploy.packaging $(or $(CARGO_TARGET_DIR),target)/$(PROFILE:dev=debug)/baton target/package
 
 # target/guided/baton, whose servers take 11 to 15% less CPU. It is not the default because it needs two
-# more builds, LLVM's tools, and 40 servers run as root. Use it where cores are short. See journal/cold-code.md.
+# more builds, the `llvm-profdata` of the LLVM that `rustc -vV` names, and a machine that can play
+# `field-feeds.toml` as root. Use it where cores are short. See journal/cold-code.md.
 guided: build
 	lab/guided-build target/$(PROFILE)/baton-lab scenarios/field-feeds.toml
 

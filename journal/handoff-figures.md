@@ -44,11 +44,11 @@ The same again, with `fd703d30`. All audits passed. The machine waited long for 
 | transfer, of all handoffs | 4,072, 49,117, 7,613 | 1,330, 26,398, 5,259 | |
 | its bystanders' lag | 764, 3,549, 646 | 842, 3,549, 1,380 | |
 
-**So the collapse on short CPU is not cured.** The crowd crosses sooner in each pair, but still waits for seconds, and the bystanders are no better off. The manual has these runs, and `field-f2`'s above.
+**So the collapse on short CPU is not cured.** The crowd crosses sooner in each pair, but still waits for seconds, and the bystanders are no better off.
 
 ## With sketches, fewer packets and the pacer's excuse
 
-The same again, with `71648103`. All audits passed, and every command was answered. The old code's first run waited 71 s for its host, and no other over 7. The manual has these, and `field-f2` from [the packets' entry](packets.md).
+The same again, with `71648103`. All audits passed, and every command was answered. The old code's first run waited 71 s for its host, and no other over 7. 
 
 | p99 | `e46d6d56` | `71648103` | aim |
 | --- | --- | --- | --- |
@@ -110,6 +110,28 @@ The same again, with `9faa86a0`. All audits passed, and every command was answer
 | 200,000 | 8,930; 8,690; 9,933 | 643; 1,832; 641 |
 
 At 10 ms the new code is slower, and one run at 30 ms lost the whole gain. Neither was traced. Beyond 50 ms a height takes more than a tick, and only one is in flight.
+
+## The final code
+
+The same again, with `eeda1f68`, as root. All audits passed, and every command was answered. The old code's first run waited 392 s for its host, and no other over 4. The manual has these.
+
+| p99 | `e46d6d56` | `eeda1f68` | aim |
+| --- | --- | --- | --- |
+| `field`, 15 s: handoff | 100, 94, 96 | **25, 29, 23** | 35 |
+| transfer | 150, 144, 146 | 75, 79, 73 | 85 |
+| command | 193, 182, 186 | 172, 171, 165 | 150, missed |
+| cores; MB/s | 5.5 to 6.3; 26 | 6.4 to 6.8; 27 | 3.8 and 20, missed |
+| `field-stampede`, 20 s: the crowd | 13,909, 463, 1,072 | **198, 158, 179** | 200 |
+| transfer, of all handoffs | 13,877, 482, 1,072 | 231, 201, 199 | |
+| its bystanders' lag | 1,430, 228, 247 | 156, 108, 95 | 125, missed once |
+| the same on 12 cores: the crowd | 20,645, 6,725, 3,795 | **1,293, 475, 464** | 500, missed once |
+| transfer, of all handoffs | 20,629, 6,722, 3,795 | 1,293, 514, 478 | |
+| the other handoffs | 1,537, 409, 428 | 742, 325, 243 | |
+| `field-f2`, 12 s: handoff | 110, 108, 108 | 89, 90, 89 | 55, missed |
+| transfer | 160, 158, 158 | 139, 140, 139 | |
+| cores | 9.8, 9.6, 9.4 | 12.0, 12.9, 11.9 | 7.5, missed |
+| `one-border`: the crowd | 5,034, 5,999, 4,851 | **270, 267, 270** | 300 |
+| transfer, of all handoffs | 5,034, 5,953, 4,844 | 320, 317, 320 | |
 
 ## Earlier figures of `e46d6d56`
 

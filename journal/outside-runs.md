@@ -3,7 +3,7 @@
 Every run of the [witness](../lab/witness/README.md) and the [outsider](../lab/outsider/README.md) is logged here, the failed ones too.
 The commit is that of the `baton` under test. Promises are numbered as in [the list](../lab/promises.md). Add new runs at the end.
 
-The latest check had 20 runs of the witness and 5 of the outsider on `d861d64b`, with priority on eight cores of a busy machine. The witness's had 550 faults, 70,563 acknowledged commands, 2,458 calls given up and 24,425 densities.
+The latest check had 20 runs of the witness and 5 of the outsider on `d861d64b`, with priority on eight cores of a busy machine. The witness's had 550 faults, 70,563 acknowledged commands, 2,458 calls given up and 24,425 densities. Nine and two more seeds then held on `d54666e5`.
 23 held, one met the known issue O30, and one an error of the witness. None showed lost data or a wrong answer. Up to seed 141004, the liars were built at about `d01c5945`.
 Few densities had some regions `loading` beside others, and none of those was from certified squares.
 

@@ -4,7 +4,7 @@
 This page has the 38 failures up to number 971043704, so among about 43,700 seeds. The sweep had not ended.
 
 **None of the 38 is a loss or a wrong answer.** 27 are needless changes of leader, and 11 are answers that came late, had not come, or were `unknown`.
-A run ends at its first failure, so what would have followed was not judged. Nothing was fixed, and no test was added.
+A run ends at its first failure, so what would have followed was not judged. Nothing was fixed. Each new bug has one of its seeds as a test that is expected to fail.
 
 ## Answers that were late or missing
 

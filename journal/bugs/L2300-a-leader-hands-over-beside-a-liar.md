@@ -8,4 +8,4 @@
 
 **Cause.** Not traced, and there may be several. Each fails with `--demanded-links` too, so it is not [R30](R30-links-below-the-least.md). No mate asks for a list, so it is not [S1030](S1030-one-long-list-moves-the-lead.md). The second, third and fourth have pauses.
 
-**Tests.** None yet.
+**Tests.** `a_leader_does_not_hand_a_calm_region_over_beside_a_liar` is expected to fail.

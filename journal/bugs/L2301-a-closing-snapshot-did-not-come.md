@@ -13,4 +13,4 @@
 
 Logging each `News::Failed` in the simulator's client would tell them apart.
 
-**Tests.** None yet.
+**Tests.** `a_closing_snapshot_comes_beside_a_silent_server` is expected to fail.

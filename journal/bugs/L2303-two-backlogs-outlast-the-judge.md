@@ -11,4 +11,4 @@
 
 **Cause.** What sets either rate was not traced. The judge allows more time for a backlog of commands, and gave these seeds only its 15 s.
 
-**Tests.** None yet.
+**Tests.** `a_world_far_behind_catches_up_in_the_judges_time` is expected to fail.

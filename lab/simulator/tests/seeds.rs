@@ -608,6 +608,30 @@ fn a_liars_requests_to_rejoin_in_a_pause_depose_no_honest_leader() {
 }
 
 #[test]
+#[should_panic(expected = "known issue L2300")]
+fn a_leader_does_not_hand_a_calm_region_over_beside_a_liar() {
+    rule_out("known issue L2300", &[10_971_008_564], "handed calm region");
+}
+
+#[test]
+#[should_panic(expected = "known issue L2301")]
+fn a_closing_snapshot_comes_beside_a_silent_server() {
+    rule_out("known issue L2301", &[2_750_971_013_937], "has not come");
+}
+
+#[test]
+#[should_panic(expected = "known issue L2302")]
+fn a_late_pause_does_not_fail_the_closing_reports() {
+    rule_out("known issue L2302", &[1_000_000_010_971_012_115], "among these failures");
+}
+
+#[test]
+#[should_panic(expected = "known issue L2303")]
+fn a_world_far_behind_catches_up_in_the_judges_time() {
+    rule_out("known issue L2303", &[130_053_000_971_006_995], "only to tick");
+}
+
+#[test]
 fn a_resume_gives_no_more_time_to_a_lying_leader_whose_tick_was_due_before() {
     simulate(10_503_112_908, AsDrawn).unwrap();
 }
