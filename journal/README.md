@@ -168,6 +168,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [five-seeds](five-seeds.md): five seeds that failed at format 10, each traced to a known delay.
 - [seeds-of-format-11](seeds-of-format-11.md): 38 of about 43,700 new seeds failed, none by a loss or a wrong answer, and most were not traced.
 - [format10](format10.md): a block's edition names the rules that it is played by.
+- [format11](format11.md): what the release was checked against, and what was planned and not built.
 - [older-faults](older-faults.md): the faults, limits and loosened tests that were known at `066d6f8d`, with ids that begin with K.
 - [unlanded](unlanded.md): what became of the work after `066d6f8d` that was refused.
 - [planted](planted.md): a whole run of the planted bugs, and those that escaped.
