@@ -84,6 +84,8 @@ pub enum Clause {
         seat: Seat,
         server: ServerId,
     },
+    /// Blocks are played by the rules of format 12 from now on. Only an older world needs it.
+    Format12,
 }
 
 /// What agencies sign.
@@ -112,6 +114,7 @@ impl Amendment {
             lacks_crews.then_some(Clause::Crews),
             (!edition.plays_format10()).then_some(Clause::Format10),
             (!edition.plays_format11()).then_some(Clause::Format11),
+            (!edition.plays_format12()).then_some(Clause::Format12),
         ];
         let clauses = Vec::from_iter(lacking.into_iter().flatten());
         (!clauses.is_empty()).then(|| Self::to(edition, clauses))

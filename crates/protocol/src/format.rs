@@ -4,7 +4,7 @@ use crate::Format;
 
 /// The format that this build writes, and speaks on links. Raise it after a release, as soon as a
 /// message, a header, a log record or a recording changes its bytes or their meaning.
-pub const FORMAT: Format = Format(11);
+pub const FORMAT: Format = Format(12);
 
 /// The first format that was released. Each later one only adds to what is stored or signed, so this
 /// build reads all that was written since. `tests/stored` has worlds that show it.

@@ -102,9 +102,11 @@ impl Amendment {
                 let is_known = region.index() < edition.groups().len();
                 Some([is_known.then(|| edition.steward(*region)), Some(*agency)])
             }
-            Clause::Crews | Clause::Format10 | Clause::Format11 | Clause::SignedFor { .. } => {
-                Some([None, None])
-            }
+            Clause::Crews
+            | Clause::Format10
+            | Clause::Format11
+            | Clause::Format12
+            | Clause::SignedFor { .. } => Some([None, None]),
             Clause::Admit(_)
             | Clause::Quotas { .. }
             | Clause::Expel { .. }
