@@ -7,12 +7,16 @@ use baton_protocol::{
     Moment, RegionId, Seat, Tick,
 };
 
+use crate::place::Place;
+
 /// What the parts' headers come to. It is never sent, since anyone who has them can work it out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CrewHeader {
     tree: Arc<MerkleTree>,
     anchor: RegionId,
-    /// The hash of the block that the parts' parents make.
+    /// Each part's.
+    pub(crate) places: Arc<[Place]>,
+    /// The hash of the last block with ticks, which the parts' parents make.
     pub parent: Hash,
     /// These two are the first part's.
     pub height: Height,
@@ -30,6 +34,7 @@ impl CrewHeader {
         Self {
             tree: Arc::new(MerkleTree::new(parts.clone().map(Hashed::hash))),
             anchor,
+            places: parts.clone().map(|it| Place::of(it)).collect(),
             parent: MerkleTree::new(parts.clone().map(|it| it.parent)).root(),
             height,
             leader,
@@ -85,6 +90,11 @@ impl CrewBlock {
             parts,
             bets: Vec::new(),
         }
+    }
+
+    /// Whether each part of that block is in the place after ours.
+    pub fn is_followed_by(&self, next: &CrewHeader) -> bool {
+        self.parts.iter().map(|part| Place::after(&part.header)).eq(next.places.iter().copied())
     }
 
     /// Whether its parts have one builder and lead to one edition, and no region falls behind. One that

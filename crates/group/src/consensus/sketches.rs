@@ -53,7 +53,7 @@ impl Sketch {
     }
 
     fn is_of(&self, block: &CrewBlock) -> bool {
-        self.header.parent == block.header.parent
+        self.header.places == block.header.places
             && self.hashes.iter().eq(block.parts.iter().map(|part| &part.header.inputs))
     }
 
@@ -76,9 +76,8 @@ impl Consensus {
         let sketch = self.sketch.as_mut().filter(|it| it.header.height == height);
         if let Some(sketch) = sketch {
             sketch.ended?;
-            let base = sketch.header.parent;
-            let fits =
-                parent.map_or(patch.is_parent_of(&sketch.header), |it| it.header.hash() == base);
+            let header = &sketch.header;
+            let fits = parent.map_or(patch.is_followed_by(header), |it| it.is_followed_by(header));
             // The clock may have been paused since.
             match sketch.own.take().filter(|_| fits && sketch.header.last_tick <= last) {
                 None if parent.is_none() => return patch.gather(turn, None, Round(0), last),
@@ -126,10 +125,10 @@ impl Consensus {
         // Each try goes on from the last, or a liar could have every turn look up thousands of inputs.
         if self.sketch_assembly.as_ref().is_none_or(|it| !Arc::ptr_eq(&it.proposed, outline)) {
             self.sketch_assembly = match parent {
-                Some(parent) if outline.header.parent == parent.header.hash() => {
+                Some(parent) if parent.is_followed_by(&outline.header) => {
                     CrewAssembly::after(patch, parent, outline.clone())
                 }
-                None if patch.is_parent_of(&outline.header) => {
+                None if patch.is_followed_by(&outline.header) => {
                     Some(CrewAssembly::new(outline.clone()))
                 }
                 _ => None,
@@ -151,7 +150,7 @@ impl Consensus {
     pub(super) fn compare_sketch(&mut self, turn: &mut Turn) {
         let value = self.vote_set.proposal(Round(0)).and_then(|it| it.vote.value);
         let Some((block, _)) = value.and_then(|value| self.vote_set.block(value)) else { return };
-        let differs = |it: &mut Sketch| it.header.parent == block.header.parent && !it.is_of(block);
+        let differs = |it: &mut Sketch| it.header.places == block.header.places && !it.is_of(block);
         if self.leader() != turn.me.seat && self.sketch.take_if(differs).is_some() {
             turn.outbox.took(Path::SketchBelied);
             self.belied_at.insert(turn.me.server_at(self.leader()), turn.now);

@@ -194,9 +194,7 @@ impl State {
                 given.end = given.end.next();
                 continue;
             }
-            if (header.region, header.height, header.parent)
-                != (self.patch.replicas[index].region(), tip.height.next(), tip.hash)
-            {
+            if !self.patch.replicas[index].is_followed_by(header) {
                 break;
             }
             turn.verifier.commit(&commit)?;

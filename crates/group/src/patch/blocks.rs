@@ -189,7 +189,8 @@ impl Patch {
         if self.weight_if_staged(block).is_none() {
             self.stride.note_executed(block.header.first_tick, block.header.last_tick);
         }
-        self.has_place_for(block)
+        self.is_followed_by(&block.header)
+            && block.is_coherent()
             && (self.running_mut().zip(&block.parts))
                 .all(|(it, part)| it.chain.execute(&part.header, &part.inputs))
     }
@@ -198,14 +199,10 @@ impl Patch {
     /// has, and found it true.
     pub fn execute_ahead(&mut self, parent: &CrewBlock, block: &CrewBlock) -> bool {
         self.stride.note_executed(block.header.first_tick, block.header.last_tick);
-        self.has_place_for(block)
+        parent.is_followed_by(&block.header)
+            && block.is_coherent()
             && self.pin(parent)
             && self.running_mut().zip(&block.parts).all(|(it, part)| it.chain.execute_ahead(part))
-    }
-
-    /// No region may sit a block out.
-    fn has_place_for(&self, block: &CrewBlock) -> bool {
-        block.parts.len() == self.siblings.len() && block.is_coherent()
     }
 
     /// Whether each part's inputs can make the block after its tip. It costs little, whatever they hold.

@@ -13,8 +13,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 pub(crate) use assembly::CrewAssembly;
 use baton_protocol::{
-    Certificate, Commit, EditionId, Hash, Height, MerkleTree, RegionId, Round, Seat, ServerId,
-    Standing, Tick, VoteKind,
+    Certificate, Commit, EditionId, Hash, Height, RegionId, Round, Seat, ServerId, Standing, Tick,
+    VoteKind,
 };
 use baton_region::Tip;
 
@@ -273,10 +273,9 @@ impl Patch {
         (block.header.hash() == value).then(|| Arc::new(block))
     }
 
-    /// Whether each part of this block follows its region's tip.
-    pub fn is_parent_of(&self, header: &CrewHeader) -> bool {
-        let tips = self.running().map(|it| it.chain.region().tip().hash);
-        MerkleTree::new(tips).root() == header.parent
+    /// Whether this block has a part for each region, in the place after its tip.
+    pub fn is_followed_by(&self, header: &CrewHeader) -> bool {
+        self.running().map(|it| it.chain.next_place()).eq(header.places.iter().copied())
     }
 
     /// The other parts of this commit's block that we hold as locks, and have yet to commit. A liar may
@@ -284,7 +283,7 @@ impl Patch {
     pub fn locked_with(&self, commit: &Commit) -> Vec<(usize, Decided)> {
         let decided = |(index, replica): (usize, &Replica)| {
             let (part, polka) = replica.state.logged_votes.lock.as_ref()?;
-            let is_same = Some(part.header.parent) == replica.tip().map(|tip| tip.hash)
+            let is_same = replica.is_followed_by(&part.header)
                 && polka.vote(&part.header, VoteKind::Prevote).value == commit.vote().value;
             is_same.then(|| {
                 let certificate =

@@ -2,6 +2,7 @@
 
 mod colluders;
 mod far_apart;
+pub mod foreseen;
 mod level;
 mod long_batches;
 mod merging;
