@@ -98,7 +98,7 @@ impl PartialBlock {
         if !piece.matches_header() {
             return Err(ProofError::WrongContent);
         }
-        verifier.commit(&piece.commit)?;
+        verifier.commit_of_ticks(&piece.commit)?;
         if piece.offset == 0 {
             *self = Self { header, changes: Vec::new() };
         }

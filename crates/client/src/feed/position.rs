@@ -26,7 +26,7 @@ pub(super) struct Position {
 
 impl Position {
     pub fn after(header: &Hashed<Header>) -> Self {
-        Self { next: Some(header.last_tick.next()), parent: Some(header.hash()) }
+        Self { next: Some(header.last_tick.next()), parent: Some(header.next_parent()) }
     }
 
     pub fn is_within(&self, header: &Header) -> bool {

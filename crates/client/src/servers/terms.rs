@@ -149,7 +149,9 @@ pub(super) fn is_true(part: Response, verifier: &mut Verifier) -> bool {
     match part {
         Response::Block(block) => verifier.block(block).is_ok(),
         Response::Summary(summary) => verifier.summary(summary).is_ok(),
-        Response::Piece(piece) => piece.matches_header() && verifier.commit(&piece.commit).is_ok(),
+        Response::Piece(piece) => {
+            piece.matches_header() && verifier.commit_of_ticks(&piece.commit).is_ok()
+        }
         Response::Clock(state) => {
             state.certified.is_some_and(|it| verifier.clock_entry(&it).is_ok())
         }

@@ -75,7 +75,18 @@ impl Bench {
         CertifiedBlock { commit: Arc::new(self.fixture.certify(header)), ..block.clone() }
     }
 
-    /// The same, with other events in each tick from its first on.
+    /// The true block without ticks that a group may certify after this one, in a pause.
+    fn without_ticks_after(&self, block: &CertifiedBlock) -> CertifiedBlock {
+        let changes = encode(&Vec::<Vec<Event>>::new()).into();
+        let empty = CertifiedBlock { changes, ..block.clone() };
+        self.recertified(&empty, |header| {
+            (header.height, header.parent) = (header.height.next(), block.header().hash());
+            header.first_tick = header.last_tick.next();
+            header.changes = hash_changes(&empty.changes);
+        })
+    }
+
+    /// A block with other events in each tick from its first on.
     fn with_events(&self, block: &CertifiedBlock, ticks: Vec<Vec<Event>>) -> CertifiedBlock {
         let block = CertifiedBlock { changes: encode(&ticks).into(), ..block.clone() };
         self.recertified(&block, |header| {

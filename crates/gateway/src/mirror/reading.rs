@@ -44,7 +44,8 @@ impl Reading {
     }
 
     fn note(&mut self, run: Arc<VerifiedBlock>) -> Arc<VerifiedBlock> {
-        (self.next, self.parent) = (run.header().last_tick.next(), Some(run.header().hash()));
+        (self.next, self.parent) =
+            (run.header().last_tick.next(), Some(run.header().next_parent()));
         run
     }
 }

@@ -58,6 +58,22 @@ fn a_certified_block_needs_events_for_each_of_its_ticks() {
     assert_shunned_for(|bench, block| bench.recertified(&block, |it| it.last_tick = Tick(11)));
 }
 
+/// It is nobody's parent, so the stream would wait for ever.
+#[test]
+fn a_stream_of_the_newest_blocks_does_not_start_with_one_without_ticks() {
+    let forms: [fn(CertifiedBlock) -> Response; 2] =
+        [Response::Block, |block| Response::Piece(LongBlock::from(block).piece(0).unwrap())];
+    for form in forms {
+        let mut bench = puppets();
+        let ticket = bench.subscribe_to_newest();
+        bench.say(0, &form(bench.without_ticks_after(&bench.block(WEST, 99))));
+        assert_eq!(bench.ask(|session, _| session.refusals()), 1);
+        bench.run_ms(1);
+        bench.send_true(bench.requests.last().unwrap().0.0, 100);
+        assert_eq!(bench.first_ticks(ticket), [100]);
+    }
+}
+
 #[test]
 fn a_server_that_sends_nonsense_is_shunned_for_a_while() {
     let mut bench = puppets();

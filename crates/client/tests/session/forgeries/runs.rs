@@ -78,6 +78,14 @@ fn each_block_of_a_run_must_be_the_parent_of_the_next() {
 }
 
 #[test]
+fn a_run_must_not_end_with_a_block_without_ticks() {
+    assert!(is_shunned_for(|bench, Run { mut ancestors, last }| {
+        ancestors.push((last.header().clone(), last.changes.clone()));
+        Run { ancestors, last: bench.without_ticks_after(&last) }
+    }));
+}
+
+#[test]
 fn a_run_must_be_of_the_region_the_tick_and_the_branch_that_were_asked_about() {
     let mut bench = puppets();
     let ticket = bench.ask_for_run(10, None);
