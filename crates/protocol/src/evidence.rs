@@ -17,6 +17,18 @@ pub enum Evidence {
 }
 
 impl Evidence {
+    /// Whether no honest server signs both. One whose disk may be old can repeat a step, and so marks its
+    /// prevotes and precommits as [doubtful](Seal::is_doubtful). No quorum rests on those alone.
+    pub fn is_equivocation(a: &SignedVote, b: &SignedVote) -> bool {
+        let is_excused = |it: &SignedVote| {
+            it.seal.is_doubtful() && matches!(it.vote.kind, VoteKind::Prevote | VoteKind::Precommit)
+        };
+        a.seat == b.seat
+            && a.vote.shares_slot_with(&b.vote)
+            && a.vote != b.vote
+            && !(is_excused(a) || is_excused(b))
+    }
+
     pub fn region(&self) -> RegionId {
         match self {
             Self::Equivocation(pair) => pair[0].vote.region,
@@ -44,7 +56,7 @@ impl Evidence {
         match self {
             Self::Equivocation(pair) => {
                 let [a, b] = &**pair;
-                holds(a.seat == b.seat && a.vote.shares_slot_with(&b.vote) && a.vote != b.vote)?;
+                holds(Self::is_equivocation(a, b))?;
                 verifier.vote(a).and(verifier.vote(b))?;
             }
             Self::FalseBlock { proposal, accusers } => {
@@ -95,10 +107,12 @@ impl Evidence {
             // two certificates do not say who caused it.
             Self::Fork([a, b]) => {
                 let same_round = a.vote().shares_slot_with(&b.vote());
-                let signed_b =
-                    |seat: &Seat| b.certificate.seals.iter().any(|(other, _)| other == seat);
-                let seats = a.certificate.seals.iter().map(|(seat, _)| *seat);
-                (a.vote(), seats.filter(|s| same_round && signed_b(s)).collect())
+                let [mut seats, others] = [a, b].map(|it| {
+                    let sure = it.certificate.seals.iter().filter(|(_, seal)| !seal.is_doubtful());
+                    Vec::from_iter(sure.map(|(seat, _)| *seat))
+                });
+                seats.retain(|seat| same_round && others.contains(seat));
+                (a.vote(), seats)
             }
         };
         let (kind, region, edition) = (self.kind(), self.region(), vote.edition);

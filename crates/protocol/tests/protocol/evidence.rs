@@ -55,6 +55,18 @@ fn honest_votes_are_no_equivocation() {
     }
 }
 
+/// A server whose disk may be old says so in its prevotes and precommits, which then count for less.
+#[test]
+fn a_doubtful_seal_proves_no_lie_unless_it_is_on_a_proposal() {
+    let fixture = fixture(1);
+    for kind in [Proposal { polka: None }, Prevote, Precommit] {
+        let vote = vote_on(&header(), 1, kind);
+        let doubtful = fixture.sign_marked(Seat(2), Vote { value: None, ..vote }, true);
+        let due = if matches!(kind, Proposal { .. }) { Ok(vec![3]) } else { Err(WrongContent) };
+        assert_eq!(equivocation(&fixture, &signed(&fixture, 2, vote), &doubtful), due, "{kind:?}");
+    }
+}
+
 #[test]
 fn both_halves_of_an_equivocation_must_be_signed_by_the_accused() {
     let fixture = fixture(1);
@@ -161,6 +173,14 @@ fn a_fork_convicts_those_who_signed_both_sides_in_one_round() {
         |round| commit_by(&fixture, Header { leader: Seat(0), ..header() }, round, &[0, 2, 3]);
     assert_eq!(fork(&fixture, rival(2)), Ok(vec![1, 4]));
     assert_eq!(fork(&fixture, rival(3)), Ok(vec![]));
+}
+
+#[test]
+fn a_fork_convicts_no_seat_whose_seal_on_either_side_is_doubtful() {
+    let fixture = fixture(1);
+    let mut rival = commit_by(&fixture, Header { leader: Seat(0), ..header() }, 2, &[0, 1, 2, 3]);
+    rival.certificate.seals[1].1 = fixture.sign_marked(Seat(1), rival.vote(), true).seal;
+    assert_eq!(fork(&fixture, rival), Ok(vec![1, 4]));
 }
 
 /// A fork severs a region's borders for good, so one liar must not be able to make one up.
