@@ -81,6 +81,6 @@ and even a world of 8 servers lost links. The servers are now counted. The test'
 
 With ten misleading servers, reports, commands, snapshots and finds were right after a rest, and while the gateway was frozen for 0.6 s of every 0.75 s. Only liars were then called unreachable.
 **Frozen for 0.6 s of every 0.63 s, it once called 14 servers unreachable, of which ten were honest.** It had lost its links and was slow to make them again. Probably it had not heard those servers for the 10 s that its doubt lasts.
-That bound is older than these changes, and was left: a longer doubt would also put off naming a dead server.
+That bound is older than these changes, and was left: a longer doubt would also put off naming a dead server. It was fixed later, as [G3007](bugs/G3007-a-starved-gateway-blamed-sound-servers.md).
 
 `World::region_at` agreed with a scan at the edges and corners of every region of 400 random maps, which had pinwheels and sides from 1 mm to 2,000 km. That test was not kept.

@@ -1,24 +1,45 @@
 //! Telling a server that is silent from one whose answer we have yet to read.
 //!
-//! We are behind if a server's earlier frames are still coming when a survey ends, since its answer waits
-//! behind them. A client that is behind also asks late and loses links, so for a while it blames no server
-//! that it has lately heard. A liar can thus put off the naming of a dead server, but only for that while.
+//! We call ourselves behind only on evidence that f liars cannot make up: our own loop is held up, or the answers
+//! of more than f servers of a group wait behind their earlier frames. A client that is behind also asks late and
+//! loses links, so until it has recovered it blames no server that it heard shortly before it fell behind.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use baton_protocol::{Link, LinkEvent, Moment, Now, ServerId};
 
 use crate::{
     servers::Servers,
-    tuning::{BEHIND_DOUBT, STILL_READING},
+    tuning::{ARREARS_MAX, BEHIND_DOUBT, BEHIND_FROM, HELD_UP, STILL_READING},
 };
+
+/// This many seconds on time pay off one second of arrears.
+const PAYS_ONE: u32 = BEHIND_DOUBT.div_duration_f32(ARREARS_MAX.saturating_sub(BEHIND_FROM)) as u32;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
-    found_at: Option<Moment>,
+    /// When the session's last step was, and when it wanted the next.
+    last_step: Option<(Moment, Moment)>,
+    /// The time for which the loop has been held up, less what it has paid off since.
+    arrears: Duration,
+    behind_since: Option<Moment>,
 }
 
 impl Backlog {
+    /// Frames may have waited `lag` for this step. The next is `due` then.
+    pub fn on_step(&mut self, now: Moment, lag: Duration, due: Moment) {
+        let Some((last, was_due)) = self.last_step.replace((now, due)) else { return };
+        let late = lag.max(now - was_due.max(last));
+        let lost = if late >= HELD_UP { late.min(now - last) } else { Duration::ZERO };
+        let paid = (now - last - lost) / PAYS_ONE;
+        self.set_arrears(now - lost, self.arrears.saturating_sub(paid) + lost);
+    }
+
+    fn set_arrears(&mut self, since: Moment, arrears: Duration) {
+        self.arrears = arrears.min(ARREARS_MAX);
+        self.behind_since = self.behind_since.or(Some(since)).filter(|_| arrears >= BEHIND_FROM);
+    }
+
     /// Those of the `silent` servers that are not to blame. `unread` has come, and waits to be handled.
     pub fn excuses<'a>(
         &mut self,
@@ -31,13 +52,24 @@ impl Backlog {
             LinkEvent::Up(Link::Server(it)) | LinkEvent::Frame(Link::Server(it), _) => Some(*it),
             _ => None,
         }));
-        let is_within = |at: Option<Moment>, time| at.is_some_and(|at| now.steady - at < time);
-        let is_heard =
-            |it: ServerId, time| waiting.contains(&it) || is_within(servers.read_at(it), time);
-        if silent.iter().any(|it| !servers.is_lost(now, *it) && is_heard(*it, STILL_READING)) {
-            self.found_at = Some(now.steady);
+        let is_heard = |it: ServerId, since: Moment| servers.read_at(it) > Some(since);
+        let is_sending = |it: &ServerId| {
+            !servers.is_lost(now, *it)
+                && (waiting.contains(it) || is_heard(*it, now.steady - STILL_READING))
+        };
+        let (sending, world) =
+            (BTreeSet::from_iter(silent.iter().copied().filter(is_sending)), servers.world());
+        let has_honest_sender = |region| {
+            world.edition().group(region).iter().filter(|it| sending.contains(it)).count()
+                > world.f()
+        };
+        if sending.len() > world.f() && world.region_ids().any(has_honest_sender) {
+            self.set_arrears(now.steady, ARREARS_MAX);
         }
-        silent.retain(|it| is_within(self.found_at, BEHIND_DOUBT) && is_heard(*it, BEHIND_DOUBT));
+        silent.retain(|it| {
+            (waiting.contains(it) && sending.contains(it))
+                || self.behind_since.is_some_and(|since| is_heard(*it, since - BEHIND_DOUBT))
+        });
         silent
     }
 }
