@@ -2,14 +2,17 @@
 //!
 //! One step is a whole prevote, and a block with a polka is decided: `rejoin` and `height` check the locks.
 //! The liar has cast every vote, proposes what it likes in its rounds, and asks to rejoin as often as it likes,
-//! of any mates. Seat 0 has lost a disk on which it had backed two blocks beyond the pause.
+//! of any mates. Seat 0 has lost a disk on which it had backed two blocks beyond the pause. [`pace`] checks how many
+//! blocks the liar gets.
+
+pub mod pace;
 
 use stateright::{Model, Property};
 
 pub const ONE_VOTE: &str = "the lost disk votes at no height at which it may have voted before";
 pub const OWNS_UP: &str = "it never rules out a tick that it has backed and forgotten";
 pub const FAIR: &str = "its nonce is in one of the first two blocks";
-pub const BOUNDED: &str = "the liar causes no more blocks than its rations";
+pub const WANTED: &str = "no block is committed that no honest seat has wanted";
 pub const ALL_JOIN: &str = "no seat spends a vote in the pause unless all will come to vote";
 pub const LEAD_STAYS: &str = "the liar's requests depose nobody";
 pub const RESUMES: &str = "no height without ticks begins once all see a tick near";
@@ -22,10 +25,8 @@ const LIAR: u8 = 3;
 const FORGOTTEN_HEIGHT: u8 = 2;
 /// In ticks beyond the pause, if a block holds one.
 const FORGOTTEN_TICKS: u8 = 2;
-/// How many blocks the liar's requests get from each mate.
-const RATION: u8 = 1;
-/// Two for the nonce, one after it, and the rations.
-const HEIGHTS_MAX: u8 = 3 + 3 * RATION;
+/// Two for the nonce, one after it, and one that the liar asks of each mate.
+const HEIGHTS_MAX: u8 = 3 + 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Idle {
@@ -38,7 +39,6 @@ pub enum Flaw {
     EveryHeightHasATick,
     TakesAnyBlock,
     ProposerTakesTheLead,
-    ChargesOnlyWhatABlockHolds,
     PrevotesUnasked,
     ActsAlone,
     IgnoresTheClock,
@@ -63,7 +63,6 @@ enum Disk {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Seat {
     is_asked_by_liar: bool,
-    charged: u8,
     sees_a_tick: bool,
     wants: bool,
     /// Whether its prevote in this round is for the block.
@@ -82,6 +81,7 @@ pub struct State {
     seats: [Seat; 3],
     disk: Disk,
     has_liar_led: bool,
+    has_unwanted_block: bool,
     has_lead_moved: bool,
     has_delayed_the_resume: bool,
 }
@@ -128,7 +128,7 @@ impl Idle {
     fn has_reason(&self, state: &State, seat: usize) -> bool {
         let it = &state.seats[seat];
         (!it.sees_a_tick || self.has(Flaw::IgnoresTheClock))
-            && (!state.is_rejoined() || (it.is_asked_by_liar && it.charged < RATION))
+            && (!state.is_rejoined() || it.is_asked_by_liar)
     }
 
     /// With the liar's word, that of one honest seat makes f+1, and that of two makes 2f+1.
@@ -138,6 +138,7 @@ impl Idle {
 
     fn commit(&self, state: &mut State, block: Block) {
         state.committed += 1;
+        state.has_unwanted_block |= state.wants() == 0;
         let may_vote_now = block.has_nonce && self.has(Flaw::NoBlockAfterTheNonce);
         let owned = FORGOTTEN_TICKS - u8::from(self.has(Flaw::EveryHeightHasATick));
         state.disk = match state.disk {
@@ -146,9 +147,7 @@ impl Idle {
             Disk::NonceCommitted => Disk::Rejoined(state.committed, owned),
             same => same,
         };
-        let is_charged = block.has_liars_request || !self.has(Flaw::ChargesOnlyWhatABlockHolds);
         for seat in &mut state.seats {
-            seat.charged = RATION.min(seat.charged + u8::from(seat.is_asked_by_liar && is_charged));
             seat.is_asked_by_liar &= !block.has_liars_request;
             seat.wants = false;
         }
@@ -240,7 +239,7 @@ impl Model for Idle {
                 |_, state| !matches!(state.disk, Disk::Rejoined(_, ticks) if ticks < FORGOTTEN_TICKS),
             ),
             Property::<Self>::always(FAIR, |_, it| it.disk != Disk::Asking || it.committed < 2),
-            Property::<Self>::always(BOUNDED, |_, state| state.committed <= HEIGHTS_MAX),
+            Property::<Self>::always(WANTED, |_, state| !state.has_unwanted_block),
             Property::<Self>::always(ALL_JOIN, |_, state| {
                 state.wants() >= 2
                     || state.seats.iter().all(|it| it.sees_a_tick || it.prevote.is_none())
