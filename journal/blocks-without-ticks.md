@@ -14,13 +14,13 @@ Only replicas fetch them, by height. A checkpoint's proof, a slice's or a closin
 
 | rule | why |
 | --- | --- |
-| A replica wants one for a seat's own request, for an adoption that is due, or to close the old roster after one. | A liar can pass on any request, and could otherwise use up another seat's ration. |
+| A replica wants one for a seat's own request, for an adoption that is due, or to close the old roster after one. | A liar can pass on any request, and could otherwise use up another seat's refill. |
 | It says so, and also if f+1 seats do. It proposes, prevotes and times its rounds only once 2f+1 do. | Then all honest seats will. One that voted alone would have spent its vote in the round that the leader needs at the resume. |
 | Nobody is blamed for a round that fails. | The leader may be the server that is off, or has the new disk. |
 | No seat has a reason once a tick is near, and a block that is not wanted is then refused. Validity never depends on the clock. | At most one such height follows a resume, and a lock on one is still decided. |
 | Every such block names the leader again. | A liar's requests depose nobody, unless [its rounds fail until the resume](bugs/L2142-a-liars-rejoins-in-a-pause-move-the-lead.md). |
-| A block is refused if it leaves out a request that the last one left out too, and that request is passed on. | A liar that leads delays a rejoin by one block and one round. |
-| A seat gets four blocks for each member at once. Its wait then doubles from 1 s to a minute, whether or not the block held its request. | History is trimmed by ticks, so a liar must not fill the disk. It gets about 1,400 blocks a day. |
+| A block is refused if it leaves out what the last one left out too: a due adoption, or any region's oldest request. That is passed on. | A liar that leads delays a rejoin or [a change of seats](bugs/C3004-a-leader-blocked-its-replacement.md) by one block and one round. |
+| One token bucket [paces](#the-pace) the chain's blocks, whoever asked and whatever they hold. | History is trimmed by ticks, so a liar must not fill the disk. It gets about 1,400 blocks a day. |
 | A server that rejoins asks until it has, and not only until its nonce is in. | That brings the block which must follow the nonce, with no rule of its own. |
 | No block is built ahead on one, and none is built ahead. | Its child would not name it. |
 | New terms are taken at once, but a retired key's waiting commands are dismissed as the next tick begins. | Dismissals are events. |
@@ -31,6 +31,24 @@ A seat that rejoins in a pause cannot vouch that the pause is final, as before.
 **A second change in one pause** needs the first one's closing, which is in no stream. A server's status has it until the new roster plays a tick.
 
 **Standbys.** A silence that began before the pause goes on counting in it, so a server that died in the afternoon is replaced at night. One that falls silent in the pause may be off on purpose, and is not.
+
+## The pace
+
+At first each seat had a ration in each region. A liar [went round that](bugs/C3003-a-liar-filled-disks-in-a-pause.md) by taking its request back, and an empty block in place of an adoption was charged to nobody. Requests are not signed, so no block can be charged to a seat.
+
+Now a chain has a bucket of 12 blocks, and 4 more for each region. Every block without ticks takes one. A minute gives one back, and so does a block with ticks.
+A replica refills its bucket when it first sees a reason: a seat's own request, or a reconfiguration. That counts once in each edition, until ticks are played on a full bucket.
+So in one pause and edition a liar gets a refill at each honest mate, and then 1,440 blocks a day. With 20 regions and f = 1, those refills are 276 blocks.
+
+| option | verdict |
+| --- | --- |
+| Cap the blocks between two ticks | Not built. A liar would use them up, and no disk could rejoin. |
+| Charge a seat when its request first makes a replica want a block | Not built. It leaves every other reason unbounded, such as an adoption that is due at one seat alone. |
+| One doubling wait, with no refill | Modelled, as `NeverRefills`. After a liar's requests an honest rejoin takes two or three minutes, where the tests demand 5 s. A wait of 2 s would meet that, and give the liar 43,000 blocks a day. |
+| A burst of one size for every chain | Not built. A new disk's regions catch up one after another, and each may need two blocks. |
+| A full bucket after any tick, as the rations had | Not built. A slow clock leaves time for a burst between any two ticks. |
+| Demand every request that the last block left out | Not built. A liar gives each mate another nonce, and at f = 2 those may not fit in one block. The oldest of each region is enough, since a liar's later requests queue behind an honest one. |
+| **A bucket that each new reason refills** | Chosen. [Its model](../lab/spec/src/idle/pace.rs) bounds the liar's blocks, and shows that an adoption and a first rejoin never wait. A second rejoin may. |
 
 ## Options
 
@@ -50,7 +68,7 @@ Promise 40 said: "Nothing commits before the start or in a pause". It now says t
 
 ## Checks
 
-[The model](../lab/spec/src/idle.rs) has a liar and a lost disk, and finds a counter-example for each of eight rules that is left out. It takes a block with a polka as decided, since other models check the locks.
+[The model](../lab/spec/src/idle.rs) has a liar and a lost disk, and finds a counter-example for each of seven rules that is left out. It takes a block with a polka as decided, since other models check the locks.
 `crates/server/tests/node/nights.rs` plays servers in made-up time. The simulator's directed seeds rejoin and adopt in pauses, beside liars that leave the requests out, and the long storms demand both.
 
 | test | change |

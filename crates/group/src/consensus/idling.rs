@@ -3,19 +3,19 @@
 //! They are decided by the same rounds and locks as any block, so nothing here bears on safety. These rules
 //! only say when a group makes one:
 //!
-//! - **I1.** A replica says that it wants one if it has a reason and no tick is near, or if f+1 seats say so.
+//! - **I1.** A replica says that it wants one if it has a reason, no tick is near and the [`Pace`] allows, or if f+1 seats say so.
 //! - **I2.** It proposes, prevotes and times its rounds only once 2f+1 say so. Then all honest ones will. A
 //!   seat that voted alone would have spent its vote in the round that the leader needs at the resume.
 //! - **I3.** Once a tick is near, it refuses a new one that is not wanted. One with a polka is always decided.
 //! - **I4.** A block names the leader again, whoever proposes it, so a liar's requests depose nobody.
-//! - **I5.** A replica refuses a block that leaves out a request which the last one left out too. It passes that
-//!   request on, so that the next honest proposer has it.
+//! - **I5.** A replica refuses a block that leaves out what the last one left out too: an adoption that was due, or
+//!   any region's oldest request. It passes that on, so that the next honest proposer has it.
 
 use std::collections::BTreeMap;
 
-use baton_protocol::{Height, Moment, Seat};
+use baton_protocol::{Header, Height, Moment, Seat};
 
-use super::Consensus;
+use super::{Consensus, pace::Pace};
 use crate::{
     agreement::Voter,
     crew_block::CrewBlock,
@@ -33,11 +33,26 @@ pub(super) struct Idling {
     pub wanted: Option<Moment>,
     pub agreed: Option<Moment>,
     next_word: Moment,
+    pace: Pace,
+    /// Whether the last block had no ticks, and left out an adoption that was due.
+    is_adoption_overdue: bool,
 }
 
 impl Idling {
-    pub fn end_height(&mut self) {
+    pub fn end_height(&mut self, turn: &Turn, patch: &Patch, header: &Header) {
         (self.wanted, self.agreed, self.next_word) = Default::default();
+        self.is_adoption_overdue =
+            !header.has_ticks() && patch.adoption_time().is_some_and(|due| due <= turn.now);
+        match header.has_ticks() {
+            true => self.pace.on_block_with_ticks(turn.now),
+            false => self.pace.on_block_without_ticks(turn.now, patch.siblings.len()),
+        }
+    }
+
+    fn is_block_due(&mut self, turn: &mut Turn, patch: &Patch) -> bool {
+        let reasons = patch.reasons_for_a_block(turn);
+        reasons.iter().for_each(|it| self.pace.on_reason(patch.replicas[0].edition(), *it));
+        !reasons.is_empty() && turn.timer.wait_until(self.pace.next_block(patch.siblings.len()))
     }
 }
 
@@ -61,7 +76,7 @@ impl Consensus {
         let mates = idling.wanted_at.iter().filter(is_mates).count();
         if idling.wanted.is_some()
             || mates > turn.me.world.f()
-            || (patch.is_idle(turn) && patch.needs_a_block(turn))
+            || (patch.is_idle(turn) && idling.is_block_due(turn, patch))
         {
             idling.wanted.get_or_insert(turn.now);
             if mates + 1 >= turn.me.world.quorum() {
@@ -83,8 +98,9 @@ impl Consensus {
         if self.vote_set.has_polka_for(block.header.hash()) {
             Welcome::Prevote
         } else if self.idling.agreed.is_some() {
-            let is_unfit =
-                block.header.leader != self.leader() || patch.forward_left_out(turn, block);
+            let is_unfit = block.header.leader != self.leader()
+                || (self.idling.is_adoption_overdue && patch.forward_adoption(turn, block))
+                || patch.forward_requests(turn, block);
             if is_unfit { Welcome::Refuse } else { Welcome::Prevote }
         } else if !patch.is_idle(turn) && turn.timer.wait_until(arrived + turn.timeouts.step()) {
             Welcome::Refuse

@@ -209,7 +209,7 @@ impl State {
             self.courier.dispatcher.on_commit(turn, patch);
         }
         patch.begin_height(turn);
-        let ended = consensus.end_height(turn, commit);
+        let ended = consensus.end_height(turn, patch, commit);
         pacemaker.on_crowds(patch.crowds(ended.height));
         if pacemaker.on_commit(turn, ended, commit) == Lead::IsLost {
             patch.replicas.iter_mut().for_each(|replica| replica.begin_term(turn.now));

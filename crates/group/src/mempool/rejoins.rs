@@ -2,9 +2,6 @@
 //!
 //! The requests are not signed, so we keep one for each mate: its own, or one that it forwards. A
 //! block has room for them all, and no liar can displace what an honest mate has given the leader.
-//!
-//! In a pause each request costs a block, so they are rationed. Only a seat's own count, or a liar could use up
-//! another's ration.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +10,6 @@ use baton_protocol::*;
 use super::wait::{Review, Wait};
 use crate::{
     member::{Member, Role},
-    tuning::{IDLE_BLOCKS_FREE, IDLE_WAIT_LEAST, IDLE_WAIT_MAX},
     turn::Turn,
 };
 
@@ -29,8 +25,6 @@ pub(crate) struct Rejoins {
     backed: Option<(Rejoin, Wait)>,
     /// The oldest that the last block left out, if that had no ticks.
     overdue: Option<Rejoin>,
-    /// How many blocks each sender has caused since the last tick, and when it may have the next.
-    rations: BTreeMap<Role, (usize, Moment)>,
 }
 
 impl Rejoins {
@@ -74,41 +68,23 @@ impl Rejoins {
         all.filter(|(from, (rejoin, _))| Some(rejoin.seat) == from.seat())
     }
 
-    fn ration(&self, from: Role) -> (usize, Moment) {
-        self.rations.get(&from).copied().unwrap_or_default()
+    fn oldest(&self) -> Option<(Rejoin, Moment)> {
+        self.first_hand().map(|(_, held)| held).min_by_key(|(_, since)| *since)
     }
 
-    /// From when some request is worth a block without ticks.
-    pub fn due(&self) -> Option<Moment> {
-        let theirs = self.first_hand().map(|(from, _)| self.ration(from).1);
-        theirs.chain(self.ours.map(|_| Moment(0))).min()
+    /// Those whose own requests wait, which may include us.
+    pub fn askers(&self) -> impl Iterator<Item = Role> {
+        self.first_hand().map(|(from, _)| from).chain(self.ours.map(|it| Role::Mate(it.seat)))
     }
 
     pub fn overdue(&self) -> Option<Rejoin> {
         self.overdue
     }
 
-    /// Charges a block without ticks to all who were due one. That includes those that it leaves out, since
-    /// a liar that leads would otherwise leave out its own request for ever.
-    pub fn charge(&mut self, turn: &Turn, inputs: &Inputs) {
-        if !inputs.ticks.is_empty() {
-            self.overdue = None;
-            return self.rations.clear();
-        }
-        let left_out =
-            self.first_hand().map(|(_, held)| held).filter(|(it, _)| !inputs.rejoins.contains(it));
-        self.overdue = left_out.min_by_key(|(_, since)| *since).map(|(rejoin, _)| rejoin);
-        let askers = self.first_hand().map(|(from, _)| (from, self.ration(from)));
-        for (from, (had, _)) in Vec::from_iter(askers.filter(|(_, (_, due))| *due <= turn.now)) {
-            let beyond = had.checked_sub(IDLE_BLOCKS_FREE * turn.me.world.group_size());
-            let wait = beyond.map(|it| (IDLE_WAIT_LEAST * (1 << it.min(16))).min(IDLE_WAIT_MAX));
-            self.rations.insert(from, (had + 1, turn.now + wait.unwrap_or_default()));
-        }
-    }
-
     pub fn on_commit(&mut self, inputs: &Inputs) {
         self.waiting.retain(|_, (rejoin, _)| !inputs.rejoins.contains(rejoin));
         self.backed.take_if(|(rejoin, _)| inputs.rejoins.contains(rejoin));
+        self.overdue = self.oldest().filter(|_| inputs.ticks.is_empty()).map(|(rejoin, _)| rejoin);
     }
 
     pub(super) fn wait(&mut self) -> Option<&mut Wait> {
@@ -123,8 +99,7 @@ impl Rejoins {
         inputs: &Inputs,
     ) -> Option<Rejoin> {
         if self.backed.is_none() {
-            let oldest = self.first_hand().map(|(_, held)| held).min_by_key(|(_, since)| *since);
-            self.backed = oldest.map(|(rejoin, since)| (rejoin, Wait::Since(since)));
+            self.backed = self.oldest().map(|(rejoin, since)| (rejoin, Wait::Since(since)));
         }
         let (rejoin, wait) = self.backed.as_mut()?;
         (!inputs.rejoins.contains(rejoin) && review.left_out(turn, (wait, 0), |_| true))

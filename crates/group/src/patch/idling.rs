@@ -1,12 +1,14 @@
 //! What the regions need of a block without ticks, and building one.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use baton_protocol::{AmendingStep, Inputs, Seat};
+use baton_protocol::{AmendingStep, Editions, Inputs, Moment, Seat};
 use baton_region::InvalidBlock;
 
 use super::Patch;
-use crate::{crew_block::CrewBlock, message::Message, replica::Running, turn::Turn};
+use crate::{
+    consensus::Reason, crew_block::CrewBlock, message::Message, replica::Running, turn::Turn,
+};
 
 impl Patch {
     /// Whether no tick is near, in an edition that has blocks without ticks.
@@ -15,17 +17,39 @@ impl Patch {
             && turn.me.edition(self.replicas[0].edition()).plays_format11()
     }
 
-    /// Whether a request to rejoin or an adoption waits, or a new roster has yet to close the old one.
-    pub fn needs_a_block(&self, turn: &mut Turn) -> bool {
-        let adoptions = self.running().map(|it| it.mempool.amendments.adoption_time());
-        let adoption = adoptions.collect::<Option<Vec<_>>>().and_then(|it| it.into_iter().max());
-        let rejoins = self.running().filter_map(|it| it.mempool.rejoins.due());
-        rejoins.chain(adoption).min().is_some_and(|due| turn.timer.wait_until(due))
-            || self.running().any(|it| it.chain.region().tip().amending.adopted().is_some())
+    /// When the adoption may be proposed, if one waits in every region.
+    pub fn adoption_time(&self) -> Option<Moment> {
+        let mut times = self.running().map(|it| it.mempool.amendments.adoption_time());
+        times.try_fold(Moment(0), |latest, time| Some(latest.max(time?)))
+    }
+
+    pub fn reasons_for_a_block(&self, turn: &mut Turn) -> BTreeSet<Reason> {
+        let is_reconfiguring = self.adoption_time().is_some_and(|due| turn.timer.wait_until(due))
+            || self.running().any(|it| it.chain.region().tip().amending.adopted().is_some());
+        let askers = self.running().flat_map(|it| it.mempool.rejoins.askers());
+        askers
+            .map(Reason::Rejoin)
+            .chain(is_reconfiguring.then_some(Reason::Reconfiguration))
+            .collect()
+    }
+
+    /// Passes on the grounds for the adoption if this block leaves it out, and returns whether it does.
+    pub fn forward_adoption(&self, turn: &mut Turn, block: &CrewBlock) -> bool {
+        if block.parts.iter().all(|part| part.header.amending.adopted().is_some()) {
+            return false;
+        }
+        let greeting = Editions::greeting(&turn.me.world).map(Message::Editions);
+        greeting.into_iter().for_each(|it| turn.outbox.tell_group(it));
+        for running in self.running() {
+            for proof in running.mempool.amendments.proofs() {
+                turn.outbox.send(turn.me.audience(), running.chain.region().id(), proof);
+            }
+        }
+        true
     }
 
     /// Passes on the overdue requests to rejoin that this block leaves out, and returns whether there are any.
-    pub fn forward_left_out(&self, turn: &mut Turn, block: &CrewBlock) -> bool {
+    pub fn forward_requests(&self, turn: &mut Turn, block: &CrewBlock) -> bool {
         let mut has_any = false;
         for (running, part) in self.running().zip(&block.parts) {
             let overdue = running.mempool.rejoins.overdue();

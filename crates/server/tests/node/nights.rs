@@ -2,7 +2,7 @@
 
 use baton_group::Path;
 
-use crate::{cluster::*, crews::*};
+use crate::{chains::foreseen::LyingLeader, cluster::*, crews::*};
 
 /// Returns the tick of the pause too.
 fn paused(mut crews: Crews) -> (Crews, u32) {
@@ -163,6 +163,61 @@ fn a_liar_that_asks_to_rejoin_all_night_gets_few_blocks_and_delays_no_other_rejo
         crews.switch_off(4);
         resume(&mut crews);
     }
+}
+
+/// It asks one mate, and once that wants a block, puts a request in another's name in the place of its own.
+#[test]
+fn a_liar_that_takes_its_requests_back_gets_a_block_a_minute_and_delays_no_other_rejoin() {
+    let (mut crews, _) = paused(Crews::new());
+    let grind = |crews: &mut Crews, seconds: u32| {
+        let before = crews.replica(5, ABROAD).height;
+        for n in 0..10 * seconds {
+            let (asked, nonce) = (5 + n as u16 % 3, Hash::of(Domain::Root, &(before, n)));
+            for seat in [Seat(0), Seat(2)] {
+                crews.tell(4, asked, ABROAD, Message::Rejoin(Rejoin { seat, nonce }));
+                crews.run_ms(5);
+            }
+            let idle = Message::Idle(crews.replica(asked, ABROAD).height.next());
+            (5..8).for_each(|to| crews.tell(4, to, ABROAD, idle.clone()));
+            crews.run_ms(90);
+        }
+        crews.replica(5, ABROAD).height.since(before)
+    };
+    let at_once = grind(&mut crews, 20);
+    assert!((10..=64).contains(&at_once), "{at_once} blocks");
+    assert_eq!(grind(&mut crews, 180), 3);
+    crews.wipe(7);
+    crews.run_ms(100);
+    grind(&mut crews, 5);
+    assert_votes(&crews, 7);
+
+    // A second loss waits its turn, but the liar cannot keep it out.
+    grind(&mut crews, 20);
+    crews.wipe(7);
+    crews.run_ms(100);
+    grind(&mut crews, 185);
+    assert_votes(&crews, 7);
+}
+
+#[test]
+fn a_leader_cannot_put_off_a_change_of_seats_by_true_blocks_that_hold_nothing() {
+    let (mut crews, _) = paused(Crews::new());
+    let liar = LyingLeader::of(&mut crews, ABROAD);
+    let witness = liar.mates[2];
+    let before = crews.replica(witness, ABROAD).height;
+    crews.switch_on(SPARE);
+    crews.reseat(0);
+    let mut proposed = 0;
+    for _ in 0..10_000 {
+        let ReplicaStatus { height, edition, .. } = crews.replica(witness, ABROAD);
+        if edition == EditionId::FIRST && proposed <= height.since(before) + 1 {
+            proposed += 1;
+            liar.propose(&mut crews, &liar.mates, &liar.foresee(proposed, &[]));
+        }
+        crews.run_ms(1);
+    }
+    assert_votes(&crews, SPARE);
+    assert!((3..10).contains(&proposed), "the liar has proposed at {proposed} heights");
 }
 
 /// It is kept from the leader, whose blocks for another's requests therefore leave it out, as a liar's would.
