@@ -3,6 +3,7 @@
 //! Each model can be given one *flaw*, a rule dropped or bent. The tests search the sound models to
 //! the end, and demand a counter-example for every flaw, so that no invariant holds vacuously.
 
+pub mod agendas;
 pub mod ahead;
 pub mod chains;
 pub mod clock;
@@ -16,6 +17,7 @@ pub mod idle;
 pub mod late_init;
 pub mod notices;
 pub mod old_disk;
+pub mod overrun;
 pub mod recorders;
 pub mod rejoin;
 pub mod reseat;

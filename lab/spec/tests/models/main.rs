@@ -1,5 +1,6 @@
 //! Each model is searched whole, and again with each of its rules left out.
 
+mod agendas;
 mod ahead;
 mod chains;
 mod clock;
@@ -12,6 +13,7 @@ mod height;
 mod idle;
 mod notices;
 mod old_disk;
+mod overrun;
 mod recorders;
 mod rejoin;
 mod reseat;
