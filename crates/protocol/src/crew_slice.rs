@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, Certificate, Commit, CrewPath, Cursor, Hash, Hashed, Header, Packed, RegionId, Seal,
-    Seat, StreamHeads, StreamSlice, Vote, merkle,
+    BLOCK_TICKS_MAX, Batch, Certificate, Commit, CrewPath, Cursor, Hash, Hashed, Header, Packed,
+    RegionId, Seal, Seat, StreamHeads, StreamSlice, Vote, World, encoded_len, merkle,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,9 +49,20 @@ impl Stretch {
         (self.header.region, self.to)
     }
 
-    /// At least its length in Borsh.
+    /// Whether a block could have a stretch of this shape. Ask that first, since all else walks its lists.
+    pub fn is_possible(&self, world: &World) -> bool {
+        let (source, shortest) = (self.header.region, encoded_len(&Batch::default()));
+        let neighbours = if world.has_region(source) { world.neighbours(source) } else { &[] };
+        neighbours.contains(&self.to)
+            && self.heads.0.len() <= neighbours.len()
+            && self.path.len() <= CrewPath::NODES_MAX
+            && (1..=BLOCK_TICKS_MAX as usize).contains(&self.batches.len())
+            && self.batches.iter().all(|batch| batch.size() >= shortest)
+    }
+
+    /// The memory that it takes while its batches are not decoded, and at least its length in Borsh.
     pub fn size(&self) -> usize {
-        let batches = self.batches.iter().map(|batch| size_of::<u32>() + batch.size());
+        let batches = self.batches.iter().map(|batch| size_of_val(batch) + batch.size());
         size_of::<(Self, Header)>()
             + size_of_val(&self.path[..])
             + size_of_val(&self.heads.0[..])

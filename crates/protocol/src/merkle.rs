@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, iter, ops::Range};
 
-use crate::{Domain, Hash};
+use crate::{Domain, Hash, Work};
 
 /// A tree of one leaf has that leaf as its root.
 #[derive(Debug, PartialEq, Eq)]
@@ -66,6 +66,8 @@ pub(crate) fn parent(a: &Hash, b: &Hash) -> Hash {
     }
     LATEST.with_borrow_mut(|latest| match &mut latest[usize::from(a.0[31] ^ b.0[31])] {
         Some([left, right, above]) if (left == a && right == b) || (left == b && right == a) => {
+            // It counts all the same, or a simulated run would depend on what its thread had run before.
+            Work::count_hash(2 * size_of::<Hash>());
             *above
         }
         slot => slot.insert([*a, *b, Hash::of_pair(Domain::TreeNode, a.min(b), a.max(b))])[2],

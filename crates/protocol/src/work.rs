@@ -3,13 +3,17 @@
 //! Work is counted, not timed. So a simulated run does not depend on the machine under it, and a
 //! server that is short of CPU does not blame its peers for being slow itself.
 
-use std::{ops::Add, time::Duration};
+use std::{cell::Cell, ops::Add, time::Duration};
 
 use crate::Moment;
 
 /// About how long something keeps a core busy, in nanoseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Work(i64);
+
+thread_local! {
+    static HASHED: Cell<Work> = const { Cell::new(Work(0)) };
+}
 
 impl Work {
     pub const fn micros(micros: usize) -> Self {
@@ -24,6 +28,20 @@ impl Work {
     /// For encoding and sending this many bytes, or reading them from the disk.
     pub const fn bytes(count: usize) -> Self {
         Self(count as i64)
+    }
+
+    /// For taking this many bytes from a socket, and decrypting them.
+    pub const fn receiving(count: usize) -> Self {
+        Self(count as i64 / 2)
+    }
+
+    /// For all the hashes that this thread has worked out. The difference over a call is that call's.
+    pub fn hashed() -> Self {
+        HASHED.get()
+    }
+
+    pub(crate) fn count_hash(bytes: usize) {
+        HASHED.set(Self(HASHED.get().0 + 70 + bytes as i64 / 2));
     }
 
     /// For decoding: each field may be allocated and hashed, and the bytes are only copied.

@@ -2,13 +2,13 @@
 //!
 //! Each seat has a room of its own, for `EARLY_BLOCKS_MAX` blocks and `EARLY_BYTES_MAX`, and what it sends
 //! pushes out only its own oldest. So all that a liar can spoil is what it has sent itself. A batch is held
-//! as it came: nothing here decodes one.
+//! as it came, for `EARLY_BYTES_KEPT` at most: nothing here decodes one.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::{Hash, Moment, Quorum, Seal, Seat, ServerId, Stretch, Tick, Vote};
 
-use crate::tuning::{EARLY_BLOCKS_MAX, EARLY_BYTES_MAX, EARLY_STRETCHES_MAX};
+use crate::tuning::{EARLY_BLOCKS_MAX, EARLY_BYTES_KEPT, EARLY_BYTES_MAX, EARLY_STRETCHES_MAX};
 
 /// A precommit with verified seals.
 #[derive(Clone)]
@@ -29,7 +29,11 @@ struct Told {
     notice: Option<(Vote, Moment)>,
     /// Its own seal, or a whole certificate.
     sealed: Option<Sealed>,
+    /// At most one for each border.
     stretches: Vec<Stretch>,
+    /// The size of those, and when they are dropped.
+    bytes: usize,
+    expires: Moment,
     /// The block's, if it has sent any stretch.
     last_tick: Option<Tick>,
 }
@@ -45,8 +49,17 @@ impl Collector {
             if room.len() == EARLY_BLOCKS_MAX {
                 room.pop_front();
             }
-            let (notice, sealed, stretches, last_tick) = Default::default();
-            room.push_back(Told { block, sender, notice, sealed, stretches, last_tick });
+            let (notice, sealed, stretches, bytes, expires, last_tick) = Default::default();
+            room.push_back(Told {
+                block,
+                sender,
+                notice,
+                sealed,
+                stretches,
+                bytes,
+                expires,
+                last_tick,
+            });
             room.len() - 1
         });
         &mut room[index]
@@ -65,19 +78,38 @@ impl Collector {
     }
 
     /// The stretch must belong to the block.
-    pub fn add_stretch(&mut self, from: Sender, block: Hash, stretch: Stretch) {
+    pub fn add_stretch(&mut self, now: Moment, from: Sender, block: Hash, stretch: Stretch) {
         let told = self.told_by(from, block);
         told.last_tick = Some(stretch.header.last_tick);
-        if told.stretches.len() < EARLY_STRETCHES_MAX {
+        if told.stretches.len() < EARLY_STRETCHES_MAX
+            && told.stretches.iter().all(|it| it.border() != stretch.border())
+        {
+            (told.bytes, told.expires) = (told.bytes + stretch.size(), now + EARLY_BYTES_KEPT);
             told.stretches.push(stretch);
         }
-        let mut bytes = 0;
+        let mut room = EARLY_BYTES_MAX;
         for told in self.0.entry(from.0).or_default().iter_mut().rev() {
-            told.stretches.retain(|stretch| {
-                bytes += stretch.size();
-                bytes <= EARLY_BYTES_MAX
-            });
+            while told.bytes > room {
+                told.bytes -= told.stretches.pop().expect("the bytes are its stretches'").size();
+            }
+            room -= told.bytes;
         }
+    }
+
+    /// Drops the stretches whose time is up, and returns when the next one's will be.
+    pub fn expire(&mut self, now: Moment) -> Moment {
+        let mut next = Moment::NEVER;
+        for told in self.0.values_mut().flatten().filter(|it| it.bytes > 0) {
+            match told.expires <= now {
+                true => (told.stretches, told.bytes) = (Vec::new(), 0),
+                false => next = next.min(told.expires),
+            }
+        }
+        next
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.0.values().flatten().map(|it| it.bytes).sum()
     }
 
     /// When the first and the last of these many seats gave notice of the precommit, if all have.
@@ -129,6 +161,7 @@ impl Collector {
         for told in self.0.values_mut().flatten().filter(|it| it.block == block) {
             let offered = std::mem::take(&mut told.stretches).into_iter();
             told.stretches = offered.filter_map(|it| take(told.sender, it)).collect();
+            told.bytes = told.stretches.iter().map(Stretch::size).sum();
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_protocol::{
-    Commit, CrewPath, CrewSlice, Hash, ProofError, RegionId, Seal, ServerId, StreamSlice, Stretch,
+    Commit, CrewSlice, Hash, Moment, ProofError, RegionId, Seal, ServerId, StreamSlice, Stretch,
     Vote, VoteKind,
 };
 
@@ -15,7 +15,7 @@ use super::{
 use crate::{
     message::Message,
     patch::Patch,
-    tuning::{CREW_SLICE_BYTES_MAX, EARLY_BYTES_MAX, NOTICES_WITHIN},
+    tuning::{CREW_SLICE_BYTES_MAX, EARLY_BYTES_KEPT, EARLY_BYTES_MAX, NOTICES_WITHIN},
     turn::Turn,
 };
 
@@ -25,14 +25,20 @@ pub(crate) struct Receiver {
     chains: BTreeMap<RegionId, Collector>,
     records: BTreeMap<RegionId, Record>,
     pub arrivals: Arrivals,
-}
-
-/// No mate could decode a longer path, and we may have to pass it on.
-fn is_too_deep(stretch: &Stretch) -> bool {
-    stretch.path.len() > CrewPath::NODES_MAX
+    /// No stretch that is held expires before this.
+    next_expiry: Option<Moment>,
 }
 
 impl Receiver {
+    /// Drops the stretches that have waited for a certificate in vain.
+    pub fn advance(&mut self, turn: &mut Turn) {
+        if self.next_expiry.is_some_and(|at| at <= turn.now) {
+            let next = self.chains.values_mut().map(|it| it.expire(turn.now)).min();
+            self.next_expiry = next.filter(|at| *at != Moment::NEVER);
+        }
+        self.next_expiry.into_iter().for_each(|at| turn.timer.wake_at(at));
+    }
+
     /// Takes a notice, a seal or a certificate, with any stretches. A notice of no block stands for a quiet one.
     pub fn on_crew_slice(
         &mut self,
@@ -50,7 +56,7 @@ impl Receiver {
         }
         let (anchor, block) = (precommit.region, precommit.value.ok_or(ProofError::WrongContent)?);
         if precommit.kind != VoteKind::Precommit
-            || stretches.iter().any(is_too_deep)
+            || !stretches.iter().all(|it| it.is_possible(&turn.me.world))
             || stretches.iter().map(Stretch::size).sum::<usize>() > CREW_SLICE_BYTES_MAX
             || seals.len() > turn.me.world.group_size()
             || seals.iter().any(|(_, seal)| seal.path.len() > Seal::PATH_MAX)
@@ -90,7 +96,7 @@ impl Receiver {
         from: ServerId,
         stretch: Stretch,
     ) -> Result<(), ProofError> {
-        let is_possible = !is_too_deep(&stretch) && stretch.size() <= EARLY_BYTES_MAX;
+        let is_possible = stretch.is_possible(&turn.me.world) && stretch.size() <= EARLY_BYTES_MAX;
         let block =
             is_possible.then(|| stretch.block()).flatten().ok_or(ProofError::WrongContent)?;
         let edition = turn.me.world.edition_named(stretch.header.edition);
@@ -134,7 +140,12 @@ impl Receiver {
         }
     }
 
-    /// The server's seat, if it has one on this chain, and that is a neighbour's.
+    pub fn held_bytes(&self) -> usize {
+        self.chains.values().map(Collector::held_bytes).sum()
+    }
+
+    /// The server's seat, if it has one on this chain, and that is a neighbour's. A chain has only the one
+    /// name, or a seat would have a room for each of its regions.
     fn sender(
         &self,
         turn: &Turn,
@@ -147,9 +158,9 @@ impl Receiver {
         let borders_on_us = |theirs: &RegionId| {
             world.neighbours(*theirs).iter().any(|neighbour| patch.siblings.contains(neighbour))
         };
-        let is_neighbour = self.chains.contains_key(&anchor)
-            || world.edition().siblings(anchor).iter().any(borders_on_us);
-        is_neighbour.then_some((seat, from))
+        let chain = world.edition().siblings(anchor);
+        let is_neighbour = self.chains.contains_key(&anchor) || chain.iter().any(borders_on_us);
+        (is_neighbour && chain.first() == Some(&anchor)).then_some((seat, from))
     }
 
     /// Enters a slice's notice or seals. They are checked as they come, at their sender's cost.
@@ -186,7 +197,8 @@ impl Receiver {
         if let Some(index) = patch.index_of(stretch.to) {
             patch.replicas[index].if_running(turn, |it, _| it.on_early(sender.1, &stretch));
         }
-        self.chains.entry(anchor).or_default().add_stretch(sender, block, stretch);
+        self.chains.entry(anchor).or_default().add_stretch(turn.now, sender, block, stretch);
+        self.next_expiry.get_or_insert(turn.now + EARLY_BYTES_KEPT);
     }
 
     /// Acts on all that has been sent of this precommit's block.

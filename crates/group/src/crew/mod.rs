@@ -288,6 +288,11 @@ impl Crew {
         self.session().map_or(0, |session| session.consensus.in_flight_bytes())
     }
 
+    /// What the seats next door have sent ahead of its certificates.
+    pub fn early_bytes(&self) -> usize {
+        self.state.courier.receiver.held_bytes()
+    }
+
     /// How many votes and polkas of this height it holds. The work of a turn grows with that.
     pub fn held_votes(&self) -> usize {
         self.session().map_or(0, |session| session.consensus.held_votes())

@@ -64,6 +64,7 @@ impl State {
         self.patch.stride.begin_turn(turn.now);
         self.take_turn(turn);
         self.courier.dispatcher.advance(turn);
+        self.courier.receiver.advance(turn);
         let awaited = self.patch.next_tick();
         self.patch.stride.end_turn(turn, awaited);
     }

@@ -196,6 +196,11 @@ impl Intake<'_> {
         }
         let mut work = Work::default();
         let Some(waiting) = self.inbox.reader.pop(link, class) else { return Some(work) };
+        // Even a frame that is dropped unread has had to be received.
+        let mut least = work;
+        if let Waiting::Frame(frame) = &waiting {
+            (work, least) = (Work::micros(5), Work::receiving(frame.len()));
+        }
         let left = match link {
             Link::Server(from) => self.read_frame(from, waiting, (&mut work, allowed)),
             client => self.read_request(client, waiting, (&mut work, allowed)),
@@ -205,7 +210,7 @@ impl Intake<'_> {
             Ok(None) => {}
             Err(why) => self.penalise(link, why),
         }
-        Some(work)
+        Some(work.max(least))
     }
 
     /// Reads a frame, or what is left of one, and adds what that costs to `work`. It stops once that
@@ -218,15 +223,12 @@ impl Intake<'_> {
     ) -> Result<Option<Waiting>, Offence> {
         let is_heeded = !self.inbox.reader.ignores(self.now.steady, Link::Server(from));
         let (frame, mut unread) = match waiting {
-            Waiting::Frame(frame) if self.is_spare_copy(from, &frame) => {
-                *work = *work + Work::micros(5);
-                return Ok(None);
-            }
+            Waiting::Frame(frame) if self.is_spare_copy(from, &frame) => return Ok(None),
             // Even a sender that is ignored is unpacked, to keep up with its connection's memory.
             Waiting::Frame(frame) if is_packed(&frame) => {
                 let (frame, unpacking) =
                     self.inbox.reader.unpack(Link::Server(from), &frame, self.out);
-                *work = *work + Work::micros(5) + unpacking;
+                *work = *work + unpacking;
                 let frame = frame.map_err(|_| Offence::Undecodable)?.filter(|_| is_heeded);
                 let Some(PeerFrame { heartbeat, envelopes }) = frame else { return Ok(None) };
                 self.on_frame(from, heartbeat, work)?;
@@ -236,7 +238,6 @@ impl Intake<'_> {
                 return self.read_unpacked(from, left, (work, allowed));
             }
             Waiting::Frame(frame) => {
-                *work = *work + Work::micros(5);
                 let (heartbeat, unread) =
                     PeerFrame::open(&frame).map_err(|_| Offence::Undecodable)?;
                 if is_heeded {
@@ -316,9 +317,12 @@ impl Intake<'_> {
             return Ok(self.router.excuse(from, ProofError::Stranger)?);
         }
         let Some(payer) = Requests::payer(&envelope, edition.agency_of(from)) else {
-            return Ok(self.router.billed(work, |router| {
-                router.on_envelope(self.now.steady, from, envelope, self.out)
-            })?);
+            return Ok(self.router.on_envelope(
+                self.now.steady,
+                (from, work),
+                envelope,
+                self.out,
+            )?);
         };
         let is_mate =
             edition.seat_of(region, from).is_some() || edition.former_group(region).contains(&from);
@@ -353,9 +357,7 @@ impl Intake<'_> {
             self.inbox.requests.take(self.router.services.world.edition(), to, payer, is_ready)?;
         let mut work = Work::micros(1);
         self.router.services.sender.begin_answer(request.clone());
-        let result = self
-            .router
-            .billed(&mut work, |router| router.on_envelope(self.now.steady, to, request, self.out));
+        let result = self.router.on_envelope(self.now.steady, (to, &mut work), request, self.out);
         let cost = self.router.services.sender.end_answer();
         self.router.services.shares.charge_bytes(self.now.steady, payer, cost.bytes);
         if self.out.carries_packed(Link::Server(to)) {
@@ -396,9 +398,6 @@ impl Intake<'_> {
         waiting: Waiting,
         (work, allowed): (&mut Work, Work),
     ) -> Result<Option<Waiting>, Offence> {
-        if matches!(waiting, Waiting::Frame(_)) {
-            *work = *work + Work::micros(5);
-        }
         let (Link::Client { agency, .. }, false) =
             (link, self.inbox.reader.ignores(self.now.steady, link))
         else {

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use baton_group::{
-    Chamber, CouncilMessage, Councillor, Envelope, Heartbeat, LoggedVotes, Message, Replica,
+    Chamber, CouncilMessage, Councillor, Envelope, Heartbeat, LoggedVotes, Message, MessageKind,
+    Replica,
 };
 use baton_protocol::*;
 
@@ -148,7 +149,25 @@ impl Router {
         self.crews.wake_each(|_| {});
     }
 
+    /// Handles a server's message, and adds to `work` what it had us check, read and hash. The hashes of history
+    /// are left out. Whoever asks for that pays for its bytes, and what we are sent is executed for our own sake.
     pub fn on_envelope(
+        &mut self,
+        now: Moment,
+        (from, work): (ServerId, &mut Work),
+        envelope: Envelope,
+        out: &mut dyn Outlet,
+    ) -> Result<(), ProofError> {
+        use MessageKind::{Chunk, Fetch, FetchChunk, FetchPast, FetchPiece, Fetched};
+        let (kind, hashed) = (MessageKind::from(&envelope.message), Work::hashed());
+        let result = self.billed(work, |router| router.route(now, from, envelope, out));
+        if !matches!(kind, Fetch | FetchChunk | FetchPast | FetchPiece | Fetched | Chunk) {
+            *work = *work + Work::hashed().beyond(hashed);
+        }
+        result
+    }
+
+    fn route(
         &mut self,
         now: Moment,
         from: ServerId,

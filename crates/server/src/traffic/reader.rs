@@ -62,7 +62,8 @@ pub(crate) struct Reader {
     bytes: BTreeMap<Payer, usize>,
     ignored_until: BTreeMap<Party, Moment>,
     unpackers: BTreeMap<(Link, Class), FrameUnpacker>,
-    /// The last few heavy frames that held a stretch, and what they were unpacked to.
+    /// The last few heavy frames that held a stretch, and what they were unpacked to. Each has a possible
+    /// shape, so a copy of it is cheap however long its batches are.
     stretches: VecDeque<(Bytes, PeerFrame)>,
 }
 
@@ -146,7 +147,8 @@ impl Reader {
             out.close(link);
         }
         if let (Ok(Some(read)), true) = (&unpacked.0, stands_alone(frame))
-            && matches!(read.envelopes[..], [Envelope { message: Message::Stretch(_), .. }])
+            && let [Envelope { message: Message::Stretch(stretch), .. }] = &read.envelopes[..]
+            && stretch.is_possible(&self.world)
         {
             self.stretches.truncate(STRETCHES_KEPT - 1);
             self.stretches.push_front((frame.clone(), read.clone()));
