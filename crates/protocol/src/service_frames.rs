@@ -1,7 +1,7 @@
 //! The frames between a client and a server. Commands and blocks are packed. All else is rare, and
 //! is one [`Request`] or [`Response`] in Borsh.
 
-use crate::*;
+use crate::{service::ResponseKind, *};
 
 /// The most fields that a client's plain frame may have. No command has more than one for every
 /// three bytes.
@@ -43,6 +43,23 @@ impl Request {
     }
 }
 
+impl Response {
+    /// One byte can take a hundred in memory, so it gives up on what no honest server sends.
+    fn read_plain(world: &World, frame: &[u8]) -> Result<Self, DecodeError> {
+        use ResponseKind::{Block, Preview, Summary};
+        let kind = frame.first().and_then(|tag| ResponseKind::from_repr((*tag).into()));
+        // These have no small field that is large in memory, and their certificates are short.
+        if matches!(kind, Some(Block | Summary | Preview))
+            && frame.len() <= WHOLE_BLOCK_BYTES_MAX + CHUNK_BYTES_MAX
+        {
+            return decode(frame);
+        }
+        // Enough for the status of every region, or for the petitions of every agency.
+        let (regions, agencies) = (world.region_ids().count(), world.edition().agencies().len());
+        decode_metered(frame, (512 << 10) + 256 * regions + BILL_BYTES_MAX * agencies).0
+    }
+}
+
 impl FramePacker {
     /// Packs blocks that are together within [`unpacked_blocks_max`] of their events.
     pub fn pack_blocks(&mut self, world: &World, blocks: &[PackedBlock], frame: &mut Vec<u8>) {
@@ -63,7 +80,7 @@ impl FrameUnpacker {
     /// Reads a server's next frame, whether it is packed or plain.
     pub fn responses(&mut self, world: &World, frame: &[u8]) -> Result<Vec<Response>, FrameError> {
         if !is_packed(frame) {
-            return Ok(vec![decode(frame)?]);
+            return Ok(vec![Response::read_plain(world, frame)?]);
         }
         let bytes_max = size_of::<u32>() + unpacked_blocks_max(frame.len());
         let blocks = self.unpack::<Deliveries>(world, frame, bytes_max).0?;

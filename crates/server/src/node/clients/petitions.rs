@@ -12,16 +12,22 @@ use baton_protocol::{AgencyId, BILL_BYTES_MAX, EditionId, Petition, encoded_len}
 const OF_ONE_AGENCY_MAX: usize = 8;
 
 #[derive(Default)]
-pub(super) struct Petitions(BTreeMap<AgencyId, VecDeque<Arc<Petition>>>);
+pub(super) struct Petitions(BTreeMap<AgencyId, VecDeque<Kept>>);
+
+/// It is measured once, so that a short petition costs no more beside a long one.
+struct Kept {
+    petition: Arc<Petition>,
+    bytes: usize,
+}
 
 impl Petitions {
     pub fn keep(&mut self, from: AgencyId, petition: Arc<Petition>) {
         let last_step = |it: &Petition| it.last().map(|step| step.amendment.hash());
         let kept = self.0.entry(from).or_default();
-        kept.retain(|it| last_step(it) != last_step(&petition));
-        kept.push_front(petition);
+        kept.retain(|it| last_step(&it.petition) != last_step(&petition));
+        kept.push_front(Kept { bytes: encoded_len(&petition), petition });
         kept.truncate(OF_ONE_AGENCY_MAX);
-        while kept.iter().map(encoded_len).sum::<usize>() > BILL_BYTES_MAX {
+        while kept.iter().map(|it| it.bytes).sum::<usize>() > BILL_BYTES_MAX {
             kept.pop_back();
         }
     }
@@ -30,7 +36,7 @@ impl Petitions {
     pub fn open(&self, newest: EditionId) -> Vec<Arc<Petition>> {
         let is_open =
             |it: &&Arc<Petition>| it.last().is_some_and(|it| it.amendment.amends >= newest);
-        self.0.values().flatten().filter(is_open).cloned().collect()
+        self.0.values().flatten().map(|it| &it.petition).filter(is_open).cloned().collect()
     }
 }
 
