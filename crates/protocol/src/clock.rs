@@ -12,10 +12,10 @@ mod founding;
 mod frontier;
 mod lease;
 mod motion;
-mod sightings;
 mod signatures;
 mod standing_order;
 mod state;
+mod testimony;
 
 pub use self::{
     annex::Annex,
@@ -26,8 +26,8 @@ pub use self::{
     frontier::Frontier,
     lease::Lease,
     motion::{ClockMotion, SignedMotion},
-    sightings::Sightings,
     signatures::Signatures,
     standing_order::StandingOrder,
     state::ClockState,
+    testimony::{Attested, Overruns, Sightings, Testimony},
 };

@@ -85,7 +85,8 @@ impl Docket {
     pub fn urgency(&self, chamber: &Chamber) -> Option<Duration> {
         let (entry, unix_us) = (chamber.entry, chamber.unix_us);
         let is_interrupted = entry.interrupted_at(chamber.world).is_some();
-        let counts = |tick: &_| entry.allows(*tick, chamber.overrun, unix_us);
+        let (overrun, _) = chamber.overruns.proof(chamber.world);
+        let counts = |tick: &_| entry.allows(*tick, overrun, unix_us);
         let frontier = chamber.frontier;
         let furthest = frontier.map(|it| it.tick()).filter(counts);
         let moves_clock =
@@ -105,19 +106,31 @@ impl Docket {
         is_urgent.then_some(BETWEEN_ENTRIES).or(is_asked.then_some(BETWEEN_REJOINS))
     }
 
-    pub fn agenda(&self, chamber: &Chamber) -> Agenda {
-        Agenda {
+    /// Each seat judges a handover, a bill and a charge by what it has heard itself, which a liar can make
+    /// differ. So after a failed round every other agenda is without them, and they hold up no lease or motion.
+    /// Which rounds those are changes with the height, since on slow links the first few always fail.
+    pub fn agenda(&self, chamber: &Chamber, round: Round) -> Agenda {
+        let proven = Agenda {
             time_us: chamber.unix_us,
-            next_edition: self.next_edition(chamber),
+            next_edition: chamber.entry.next_edition,
             frontier: chamber.frontier.cloned(),
-            overrun: chamber.overrun,
+            overruns: chamber.overruns.clone(),
             sightings: chamber.sightings.clone(),
             motion: self.motion.clone(),
-            act: self.bills.to_enact(chamber).filter(|_| !charges::come_first(chamber)).cloned(),
+            act: None,
             rejoins: self.rejoins().collect(),
             filings: self.filings.for_agenda(),
             unrecorded: chamber.unrecorded.cloned(),
+            charges: Vec::new(),
+        };
+        if round > Round(0) && chamber.entry.height.0 % 2 != round.0 % 2 {
+            return proven;
+        }
+        Agenda {
+            next_edition: self.next_edition(chamber),
+            act: self.bills.to_enact(chamber).filter(|_| !charges::come_first(chamber)).cloned(),
             charges: charges::to_bring(chamber),
+            ..proven
         }
     }
 
@@ -151,7 +164,8 @@ impl Docket {
             && (agenda.next_edition == chamber.entry.next_edition
                 || self.may_hand_over(chamber, agenda.next_edition))
             && headers.all(|it| it.verify(chamber.verifier).is_ok())
-            && chamber.verifier.sightings(&agenda.sightings).is_ok()
+            && chamber.verifier.testimony(&agenda.overruns).is_ok()
+            && chamber.verifier.testimony(&agenda.sightings).is_ok()
             && Filings::are_sound(chamber, &agenda.filings)
             && charges::are_sound(chamber, &agenda.charges)
             && agenda

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use baton_protocol::{
     Absence, Agenda, Bill, Certificate, CertifiedEntry, ClockEntry, Commit, EditionId, Frontier,
-    Hash, Hashed, Height, Seal, Seat, ServerId, Sightings, SignedMotion, SignedVote, Tick, Vote,
+    Hash, Hashed, Height, Overruns, Seal, Seat, ServerId, Sightings, SignedMotion, SignedVote,
+    Tick, Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -19,8 +20,12 @@ pub struct ClockNews {
     pub furthest: Tick,
     /// The proof of that, if the council needs it and the receiver lacks it.
     pub frontier: Option<Frontier>,
-    /// Whether that tick was played by an earlier schedule, and is not yet due by the sender's clock.
-    pub is_ahead: bool,
+    /// The last tick that is proven to the sender to have been overrun, and the last that it has the receiver's
+    /// own word for.
+    pub overrun: Tick,
+    pub receivers_overrun: Tick,
+    /// The proof and the sender's own word, if the receiver lacks them and the clock has yet to get there.
+    pub overruns: Overruns,
     /// When a region was last proven to the sender to be committing, or 0.
     pub moved_us: i64,
     /// The proof of that and the sender's own word, if the receiver could use them.

@@ -21,8 +21,8 @@ use std::{
 
 use baton_protocol::{
     AgencyId, Bill, CertifiedEntry, ClockEntry, Council, EditionId, Evidence, Frontier, Hash,
-    Hashed, Height, Moment, Party, ProofError, Seal, ServerId, Sightings, SignedFiling,
-    SignedMotion, SignedVote, Standing, Tick, Verifier, Vote, World, encoded_len,
+    Hashed, Height, Moment, Overruns, Party, ProofError, Seal, ServerId, Sightings, SignedFiling,
+    SignedMotion, SignedVote, Standing, Verifier, Vote, World, encoded_len,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use docket::Docket;
@@ -45,8 +45,7 @@ pub struct Chamber<'a> {
     pub frontier: Option<&'a Frontier>,
     /// See [`Agenda::unrecorded`](baton_protocol::Agenda::unrecorded).
     pub unrecorded: Option<&'a Frontier>,
-    /// The last tick that some server is known to have [overrun](ClockEntry::is_overrun).
-    pub overrun: Tick,
+    pub overruns: &'a Overruns,
     pub sightings: &'a Sightings,
     /// Checked proofs against servers that the entry has yet to convict.
     pub charges: &'a [Evidence],

@@ -247,7 +247,7 @@ impl Sitting {
         if let Some((polka, value)) = poll.last_held_polka(round) {
             return self.driver.propose_again(&poll, polka, value);
         }
-        let agenda = docket.agenda(chamber);
+        let agenda = docket.agenda(chamber, round);
         self.driver.propose(&poll, Hashed::new(chamber.entry.next(chamber.world, &agenda)).hash());
         self.agenda = Some(Arc::new(agenda));
     }

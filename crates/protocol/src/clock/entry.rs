@@ -13,9 +13,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Act, AgencyId, Amendment, Annex, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain,
-    EditionId, Evidence, Frontier, Hash, Hashable, Height, Lease, Phase, Recorders, RegionId,
-    Round, SPANS_MAX, Schedule, ScheduleError, ServerId, Sightings, SignedFiling, SignedMotion,
-    Tick, Vote, VoteKind, World,
+    EditionId, Evidence, Frontier, Hash, Hashable, Height, Lease, Overruns, Phase, Recorders,
+    RegionId, Round, SPANS_MAX, Schedule, ScheduleError, ServerId, Sightings, SignedFiling,
+    SignedMotion, Tick, Vote, VoteKind, World,
 };
 
 /// A region whose tick is due within this time is not ahead: blocks are agreed on a little early.
@@ -73,8 +73,7 @@ pub struct Agenda {
     pub time_us: i64,
     pub next_edition: EditionId,
     pub frontier: Option<Frontier>,
-    /// The last tick that some server is known to have [overrun](ClockEntry::is_overrun).
-    pub overrun: Tick,
+    pub overruns: Overruns,
     pub sightings: Sightings,
     pub motion: Option<Arc<SignedMotion>>,
     pub act: Option<Arc<Act>>,
@@ -154,7 +153,8 @@ impl ClockEntry {
         let sitting = world.edition_named(self.next_edition).expect("this entry has been checked");
         next.annex.convictions = self.annex.convictions.next(world, sitting, &agenda.charges);
         let frontier = agenda.frontier.as_ref().map(Frontier::tick);
-        if let Some(tick) = frontier.filter(|tick| self.allows(*tick, agenda.overrun, time_us)) {
+        let (overrun, _) = agenda.overruns.proof(world);
+        if let Some(tick) = frontier.filter(|tick| self.allows(*tick, overrun, time_us)) {
             if self.is_behind(tick, time_us) {
                 next.schedule = self.schedule.levelled(tick, time_us);
             }

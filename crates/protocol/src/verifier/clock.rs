@@ -2,9 +2,9 @@
 
 use super::{Verifier, known};
 use crate::{
-    COUNCIL, Certificate, CertifiedEntry, ClockEntry, EntryProof, Hashable, Hashed, Party,
-    ProofError, ScheduleError, Seal, Seat, Sightings, SignedFiling, SignedMotion, SignedVote, Vote,
-    VoteKind,
+    Attested, COUNCIL, Certificate, CertifiedEntry, ClockEntry, EntryProof, Hashable, Hashed,
+    Party, ProofError, ScheduleError, Seal, Seat, SignedFiling, SignedMotion, SignedVote,
+    Testimony, Vote, VoteKind,
 };
 
 impl Verifier {
@@ -18,12 +18,12 @@ impl Verifier {
         signed.check(&self.world)
     }
 
-    /// They may be one proof, and the sender's own word.
-    pub fn sightings(&mut self, sightings: &Sightings) -> Result<(), ProofError> {
+    /// It may be one proof, and the sender's own word.
+    pub fn testimony<T: Attested>(&mut self, words: &Testimony<T>) -> Result<(), ProofError> {
         let most = self.world.f() + 2;
-        self.checks += sightings.0.len().min(most) as u64;
-        let are_true = sightings.0.len() <= most && sightings.are_true(&self.world);
-        are_true.then_some(()).ok_or(ProofError::BadSignature)
+        self.checks += words.0.len().min(most) as u64;
+        let is_true = words.0.len() <= most && words.is_true(&self.world);
+        is_true.then_some(()).ok_or(ProofError::BadSignature)
     }
 
     pub fn council_vote(&mut self, signed: &SignedVote) -> Result<(), ProofError> {

@@ -34,7 +34,7 @@ impl Log {
             next_edition: EditionId::FIRST,
             frontier: frontier
                 .map(|it| Frontier::Committed(self.fixture.certify(header(it)).into())),
-            overrun: Tick::NEVER,
+            overruns: self.fixture.overruns(RegionId(0), Tick::NEVER),
             motion: motion.map(|it| self.fixture.agree(it)),
             ..Agenda::default()
         };

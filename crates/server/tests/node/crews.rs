@@ -256,7 +256,8 @@ impl Crews {
     pub fn show_forged(&mut self, liar: u16, to: u16, last_tick: Tick) {
         let header = Header { region: ABROAD, last_tick, ..Header::default() };
         let frontier = Some(Frontier::Committed(self.fixture.certify(header).into()));
-        let news = ClockNews { frontier, is_ahead: true, ..Default::default() };
+        let overruns = self.fixture.overruns(ABROAD, last_tick);
+        let news = ClockNews { frontier, overruns, ..Default::default() };
         self.tell(liar, to, HOME, Message::Clock(news));
     }
 

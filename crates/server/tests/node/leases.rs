@@ -3,7 +3,11 @@
 use baton_group::ClockNews;
 use baton_protocol::ClockChange::*;
 
-use crate::{cluster::*, crews::*};
+use crate::{
+    cluster::*,
+    council::{propose, proposer},
+    crews::*,
+};
 
 /// The world falls into three parts, each with a third of the council. The next renewal was almost due.
 #[test]
@@ -211,10 +215,57 @@ fn the_clock_does_not_leap_to_a_group_whose_clocks_are_fast() {
     let before = crews.node(0).schedule().clone();
     let header = Header { region: ABROAD, last_tick: Tick(1_000), ..Header::default() };
     let frontier = Some(Frontier::Committed(crews.fixture.certify(header).into()));
-    let news = ClockNews { frontier, is_ahead: false, ..Default::default() };
+    let news = ClockNews { frontier, ..Default::default() };
     (0..4).for_each(|seat| crews.tell(5, seat, HOME, Message::Clock(news.clone())));
     crews.run_ms(12_000);
     assert_eq!(*crews.node(0).schedule(), before);
+}
+
+/// The frontier is true, as a fast group's would be. Each pair is a word's server and the key that has signed it.
+/// The words come as news, and in the agenda of a liar.
+#[test]
+fn the_clock_leaps_only_on_the_word_of_two_servers_of_one_group() {
+    let words: [&[(u16, usize)]; 5] =
+        [&[(4, 4), (5, 5)], &[], &[(5, 5)], &[(1, 1), (5, 5)], &[(4, 5), (5, 5)]];
+    for (n, is_agenda) in (0..words.len()).flat_map(|n| [(n, false), (n, true)]) {
+        let mut crews = Crews::new();
+        crews.change(Speed(baton_protocol::Speed::REAL));
+        crews.run_ms(1_000);
+        let (last, last_tick, fixture) = (crews.entry(0).clone(), Tick(1_000), &crews.fixture);
+        let signed = |&(server, key): &(u16, usize)| {
+            Overruns::signed(&fixture.world, ServerId(server), &fixture.server_keys[key], last_tick)
+        };
+        let overruns = Testimony(words[n].iter().flat_map(|it| signed(it).0).collect());
+        let header = Header { region: ABROAD, last_tick, ..Header::default() };
+        let frontier = Some(Frontier::Committed(fixture.certify(header).into()));
+        if is_agenda {
+            let time_us = crews.unix_us();
+            crews.switch_off(proposer(&last, Round(0)));
+            let agenda = Agenda { time_us, frontier, overruns, ..Agenda::default() };
+            propose(&mut crews, (&last, Round(0)), agenda);
+        } else {
+            let news = ClockNews { frontier, overruns, ..Default::default() };
+            (0..4).for_each(|seat| crews.tell(5, seat, HOME, Message::Clock(news.clone())));
+        }
+        crews.run_ms(12_000);
+        assert!(crews.entry(4).height > last.height);
+        assert_eq!(crews.entry(4).schedule != last.schedule, n == 0, "{n}, {is_agenda}");
+    }
+}
+
+/// Only two of its honest servers have played on, and the fourth will not say that it has.
+#[test]
+fn a_liar_cannot_keep_its_group_from_being_levelled() {
+    let mut crews = Crews::new();
+    crews.switch_off(6);
+    for (change, ms) in [(Pause, 30_000), (Resume(None), 1_000)] {
+        crews.change(change);
+        crews.run_split(ms, 4..8);
+    }
+    let ahead = crews.replica(4, ABROAD).tick;
+    crews.run_screening(5_000, |from, _, it| from != 7 || !matches!(it, Message::Clock(_)));
+    assert!(crews.replica(0, HOME).tick > ahead);
+    crews.assert_level();
 }
 
 /// The clocks are those of a quorum of the council, of all its seats, or of every server. The shorter

@@ -428,7 +428,7 @@ fn it_takes_the_true_word_of_two_mates_to_end_an_interruption() {
             .0
         };
         let signed = servers.into_iter().zip([servers[0], second_key]).flat_map(sign);
-        let news = ClockNews { sightings: Sightings(signed.collect()), ..Default::default() };
+        let news = ClockNews { sightings: Testimony(signed.collect()), ..Default::default() };
         crews.tell(5, 0, HOME, Message::Clock(news));
         crews.run_ms(20_000);
         assert_eq!(interrupted(&crews), stopped, "{servers:?}, {second_key}, {ahead_us}");

@@ -40,7 +40,7 @@ impl Seat {
             entry: clock.entry(),
             frontier: clock.frontier(),
             unrecorded: clock.unrecorded(),
-            overrun: clock.overrun(),
+            overruns: &clock.overruns.proven.1,
             sightings: &clock.movement.proven.1,
             charges: &self.charges,
             verifier: &mut services.verifier,

@@ -52,7 +52,7 @@ impl Control {
         let Services { world, store, verifier, .. } = services;
         store.amendments.closings()?.iter().for_each(|closing| _ = verifier.commit(closing));
         control.clock.movement.add(world, store.clock.sightings().clone());
-        control.clock.note_overrun(store.clock.overrun());
+        control.vouch_for_overrun(services);
         control.review_convictions(services);
         control.members.choose_contacts(services, &mut control.clock);
         Ok(control)
@@ -219,16 +219,18 @@ impl Control {
             }
             self.adopt(now, services, crews, certified);
         }
-        // A region whose clocks are faster than ours seems ahead to us and not to itself. If the clock leapt
-        // to it, it would be as far ahead again, and so race the world through its lease.
+        // So do the overruns.
+        let overruns = self.clock.overruns.news_in(news.overruns, Tick::NEVER);
+        if !overruns.0.is_empty() {
+            services.verifier.testimony(&overruns)?;
+            if self.clock.overruns.add(&services.world, overruns) {
+                self.clock.gossip.hurry();
+                self.review_clock(now, services, crews);
+            }
+        }
         let unix_us = self.unix_us(now, crews);
-        let overrun =
-            news.frontier.as_ref().filter(|_| news.is_ahead).map_or(Tick(0), Frontier::tick);
-        if let Some(frontier) =
-            news.frontier.filter(|it| self.clock.wants(it.tick(), overrun, unix_us))
-        {
+        if let Some(frontier) = news.frontier.filter(|it| self.clock.wants(it.tick(), unix_us)) {
             frontier.verify(&mut services.verifier)?;
-            self.clock.note_overrun(overrun);
             self.clock.move_frontier(frontier);
             self.review_clock(now, services, crews);
         }
@@ -238,9 +240,10 @@ impl Control {
             self.clock.note_unrecorded(header);
             self.review_clock(now, services, crews);
         }
+        // One that is dated ahead would excuse an outage which is still to come.
         let sightings = self.clock.movement.news_in(news.sightings, unix_us);
         if !sightings.0.is_empty() {
-            services.verifier.sightings(&sightings)?;
+            services.verifier.testimony(&sightings)?;
             self.add_sightings(services, sightings);
             self.review_clock(now, services, crews);
         }
@@ -269,7 +272,7 @@ impl Control {
             && certified.entry.is_overrun(self.clock.entry(), played)
         {
             services.store.clock.keep_overrun(&mut services.store.log, played);
-            self.clock.note_overrun(played);
+            self.vouch_for_overrun(services);
         }
         services.store.clock.keep_entry(&mut services.store.log, certified.clone());
         services.signer.flush_soon();
@@ -277,6 +280,16 @@ impl Control {
         self.learn_from_entry(&mut services.verifier);
         self.review_convictions(services);
         self.review_clock(now, services, crews);
+    }
+
+    /// Signs the last tick that our disk says we have overrun, if there is one.
+    fn vouch_for_overrun(&mut self, Services { world, me, store, signer, .. }: &Services) {
+        let tick = store.clock.overrun();
+        if tick > Tick(0) {
+            let own = Overruns::signed(world, *me, signer.key(), tick);
+            self.clock.overruns.own = (tick, own.clone());
+            self.clock.overruns.add(world, own);
+        }
     }
 
     fn last_tick_played(&self, crews: &Crews) -> Tick {
@@ -298,7 +311,7 @@ impl Control {
         for crew in crews.iter() {
             let frontiers = crew.frontiers_beyond(self.clock.furthest());
             let clock = &self.clock;
-            let counts = |it: &Frontier| clock.wants(it.tick(), clock.overrun(), unix_us);
+            let counts = |it: &Frontier| clock.wants(it.tick(), unix_us);
             if let Some(frontier) = frontiers.filter(counts).max_by_key(Frontier::tick) {
                 self.clock.move_frontier(frontier);
             }
@@ -319,7 +332,8 @@ impl Control {
             crews.follow(self.clock.in_force(), now);
         }
         if let Some(unix_us) = self.clock.time_to_vouch_for().filter(|_| has_moved) {
-            let own = services.signer.sighting(&services.world, services.me, unix_us);
+            let own =
+                Sightings::signed(&services.world, services.me, services.signer.key(), unix_us);
             self.clock.movement.own = (unix_us, own.clone());
             self.add_sightings(services, own);
         }

@@ -71,10 +71,6 @@ impl Signer {
         self.ready.push(vote);
     }
 
-    pub fn sighting(&self, world: &World, me: ServerId, unix_us: i64) -> Sightings {
-        Sightings::signed(world, me, &self.key, unix_us)
-    }
-
     /// For statements that are no votes, and so need no log.
     pub fn key(&self) -> &SecretKey {
         &self.key
