@@ -203,6 +203,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [package](package.md): an archive and a Debian package, and why neither starts a service.
 - [scale](scale.md): the whole exercise, with 40 million entities on 800 servers.
 - [machines](machines.md): real partitions and power cuts, on twelve machines.
+- [one-rule-of-ownership](one-rule-of-ownership.md): one picture says who owns what is crossing, for every route, or names the region that could.
 - [what-a-reader-does-not-know](what-a-reader-does-not-know.md): a gateway that is behind, and a replay that has yet to read a closure, say `unknown`.
 - [following-a-custody](following-a-custody.md): one entity's owners from their own blocks alone, and why that is not the default.
 - [replay](replay.md): a recording feeds the gateway's mirror, and each request names its own time.

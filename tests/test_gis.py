@@ -185,5 +185,6 @@ def test_cursor_on_target_over_http_names_the_regions_that_it_cannot_reach(make_
         with contextlib.suppress(HTTPError), gateway.open(f"/v1/cot?{query}") as document:
             return ElementTree.parse(document).getroot().get("stale", "none")
 
-    eventually(lambda: stale("region=0") == "none", "region 0 to be live")
+    # Region 1 keeps some agencies' shapes, which may lie anywhere.
+    eventually(lambda: stale("region=0") == "1", "region 0 to be live")
     eventually(lambda: stale("") == "1", "region 1 to be named")

@@ -17,7 +17,8 @@ One that is kept is sent again as it last left a region: `crossing`, with that t
 
 **Not chosen.** To remember each entity that has left until no region is stale. That grows without bound in each watch while a region is down, and retirements would need the same.
 
-**What remains.** If a region was loaded after another went stale, an entity whose trail ends there may be in the stale one. It stays as `crossing`, as it was last known, until no region is stale.
+**The real doubt.** If a neighbour of a stale region was loaded after that went stale, an entity whose trail ends may be in the stale one. It stays as it was last known, and each update lists it in `uncertain`.
+At first any region that was loaded late raised that doubt, and nothing marked the entity. The tests are `a_watch_says_which_it_keeps_only_in_case` and `a_region_that_has_loaded_late_raises_a_doubt_only_about_its_neighbours`.
 
 **Cost.** A watch copies an entity that it shows once more at each handoff. While a region is stale, each update asks each sheet about it once.
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::{Frozen, Mirror, Verdicts};
+use crate::{Behind, Crossing, Frozen, Mirror, Ownership, Verdicts};
 
 /// Some regions' certified counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,25 +34,44 @@ impl RegionCounts {
         SquareCounts { tick: mirror.tick(), squares, borders: borders.collect() }
     }
 
-    /// How many the region owns in each of its [`Squares`], and at which tick. That is exact if its neighbours'
-    /// counts are of the same tick.
+    /// How many the region is known to own in each of its [`Squares`], and at which tick. That is all, if its
+    /// neighbours' counts are of the same tick.
     pub fn owned_by(&self, world: &World, region: RegionId) -> Option<(Tick, Vec<KindCounts>)> {
-        let SquareCounts { tick, squares, borders } = &**self.0.get(&region)?;
+        let SquareCounts { tick, squares, .. } = &**self.0.get(&region)?;
         let mut squares = squares.clone();
-        let borders = world.neighbours(region).iter().zip(borders);
-        for (to, border) in borders.filter(|(_, border)| !border.open.is_empty()) {
-            let verdicts = self.0.get(to).map(|there| Verdicts::counted(world, *to, there));
-            for (release, n) in border.open.iter().zip(0..) {
-                let number = border.settled.saturating_add(n);
-                if verdicts.as_ref().is_some_and(|it| it.has_accepted(region, number)) {
-                    continue;
-                }
-                for (kind, more) in [(release.kind, 1), (Kind::Person, release.riders)] {
-                    let count = &mut squares[usize::from(release.square)][kind as usize];
-                    *count = count.saturating_add(more.into());
-                }
+        for (release, _) in self.released(world, region).filter(|it| it.1 == Ownership::Source) {
+            for (kind, more) in [(release.kind, 1), (Kind::Person, release.riders)] {
+                let count = &mut squares[usize::from(release.square)][kind as usize];
+                *count = count.saturating_add(more.into());
             }
         }
         Some((*tick, squares))
+    }
+
+    /// The region's releases whose owners are unknown. Counts have no ids, so one of these may also be in the squares
+    /// of a region that it has gone on to.
+    pub fn undecided(&self, world: &World, region: RegionId) -> Vec<OpenRelease> {
+        let unknown =
+            self.released(world, region).filter(|it| matches!(it.1, Ownership::Unknown(_)));
+        unknown.map(|(release, _)| release).collect()
+    }
+
+    fn released(
+        &self,
+        world: &World,
+        source: RegionId,
+    ) -> impl Iterator<Item = (OpenRelease, Ownership)> {
+        let here = self.0.get(&source).into_iter();
+        let borders = here.flat_map(move |here| {
+            world.neighbours(source).iter().zip(&here.borders).map(|it| (here.tick, it))
+        });
+        borders.filter(|(_, (_, it))| !it.open.is_empty()).flat_map(move |(tick, (&to, border))| {
+            let there = self.0.get(&to).filter(|there| there.tick == tick);
+            let verdicts = there.map(|there| Verdicts::counted(world, to, there));
+            border.open.iter().zip(0..).map(move |(release, n)| {
+                let crossing = Crossing { source, to, number: border.settled.saturating_add(n) };
+                (*release, crossing.owner(verdicts.as_ref(), Behind::default()))
+            })
+        })
     }
 }

@@ -90,4 +90,4 @@ pub use spelling::{folded, is_same_text};
 pub use status::{Alarms, GroupReport, GroupStall, Progress};
 pub use ticket::{Ticket, Write};
 pub use update::{Answer, Issued, News, Receipt, Unwritten, Update, VerifiedBlock};
-pub use verdicts::Verdicts;
+pub use verdicts::{Behind, Crossing, Ownership, Verdicts};

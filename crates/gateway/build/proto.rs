@@ -24,6 +24,7 @@ pub fn compile(out: &Path) -> Result<(), Box<dyn Error>> {
         .message_attribute(".baton.v1.Tags", "#[serde(transparent)]")
         .message_attribute(".baton.v1.Place", "#[serde(remote = \"Self\")]")
         .field_attribute("Update.set_aside", "#[serde(skip_serializing_if = \"Vec::is_empty\")]")
+        .field_attribute("Update.uncertain", "#[serde(skip_serializing_if = \"Vec::is_empty\")]")
         .field_attribute("Answer.ticket", "#[serde(skip_serializing_if = \"Option::is_none\")]")
         .field_attribute("World.person", "#[serde(skip_serializing_if = \"Option::is_none\")]")
         .field_attribute("World.recording", "#[serde(skip_serializing_if = \"Option::is_none\")]")

@@ -116,10 +116,11 @@ impl Gateway {
         let mut regions =
             if question.names_shapes() { homes.clone() } else { question.filter.regions.clone() };
         loop {
-            let (picture, unheard) = self.glance(vantage, &regions).await?;
-            let filter = self.filter_of(question, &Kept::of(&picture, &homes, &unheard)).await?;
+            let picture = self.glance(vantage, &regions).await?;
+            let filter = self.filter_of(question, &Kept::of(&picture, &homes)).await?;
             if !widen(&mut regions, &filter) {
-                return Ok(Glance { stale: picture.stale(&regions, &unheard), picture, filter });
+                let picture = self.judged(vantage, picture, &filter).await?;
+                return Ok(Glance { stale: picture.stale_with(&filter, &homes), picture, filter });
             }
         }
     }
@@ -135,7 +136,7 @@ impl Gateway {
 
     pub(crate) async fn kept_at(&self, homes: &[RegionId], at: At) -> Result<Kept> {
         let picture = self.picture_at(&Filter::of_no_entity(self.world(), homes), at).await?;
-        Ok(Kept::of(&picture, homes, &[]))
+        Ok(Kept::of(&picture, homes))
     }
 
     /// The reader's present tick, and what the homes keep then, as far as they keep up.
@@ -144,8 +145,8 @@ impl Gateway {
         homes: &[RegionId],
         vantage: &Vantage,
     ) -> Result<(Tick, Kept)> {
-        let (picture, unheard) = self.glance(vantage, homes).await?;
-        Ok((picture.tick(), Kept::of(&picture, homes, &unheard)))
+        let picture = self.glance(vantage, homes).await?;
+        Ok((picture.tick(), Kept::of(&picture, homes)))
     }
 }
 

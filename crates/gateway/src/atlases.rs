@@ -22,9 +22,9 @@ pub struct Kept {
 }
 
 impl Kept {
-    pub fn of(picture: &Picture, homes: &[RegionId], unheard: &[RegionId]) -> Self {
+    pub fn of(picture: &Picture, homes: &[RegionId]) -> Self {
         let shapes = homes.iter().filter_map(|it| Some((*it, picture.view(*it)?.shapes().clone())));
-        Self { shapes: shapes.collect(), stale: picture.stale(homes, unheard) }
+        Self { shapes: shapes.collect(), stale: picture.behind(homes) }
     }
 
     pub fn is_stale(&self, home: RegionId) -> bool {

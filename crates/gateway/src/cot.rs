@@ -31,6 +31,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Gateway, Role, Seen, Selection,
     api::{self, outgoing},
+    atlases::Kept,
     door::Door,
     error::Result,
     gateway::{Origin, Present},
@@ -87,8 +88,9 @@ impl Feed {
     }
 
     async fn round(&self, drawings: &mut Drawings) -> Result<(String, Present)> {
-        let (present, turn) = self.selection.present_in_turn().await?;
         let vantage = self.selection.vantage();
+        let kept = self.selection.gateway.kept_for_a_feed(vantage).await;
+        let (mut present, turn) = self.selection.present_in_turn().await?;
         let (schedule, time) = (vantage.schedule(), Time { tick: present.tick, ..vantage.time() });
         let commanders = commanders(vantage, &present.entities).await?;
         let event = |(seen, commander): (&Seen, AgencyId)| {
@@ -104,22 +106,23 @@ impl Feed {
         };
         let markers = String::from_iter(present.entities.iter().zip(commanders).map(event));
         drop(turn);
-        Ok((markers + &self.redraw(drawings, time).await, present))
+        present.stale.extend(&kept.stale);
+        present.stale.sort_by_key(|it| it.region);
+        present.stale.dedup_by_key(|it| it.region);
+        Ok((markers + &self.redraw(drawings, kept, time).await, present))
     }
 
     /// What the reader has yet to be told of the shapes in the feed's area.
-    async fn redraw(&self, drawings: &mut Drawings, time: Time) -> String {
+    async fn redraw(&self, drawings: &mut Drawings, kept: Kept, time: Time) -> String {
         let Selection { gateway, question, .. } = &self.selection;
-        let Some(atlas) = gateway.atlas_at_hand(self.selection.vantage(), time.tick).await else {
-            return String::new();
-        };
+        let atlas = gateway.atlases.of(gateway.world(), &kept).await;
         let (world, area, mut sent) =
             (gateway.world().clone(), question.filter.area, mem::take(drawings));
         let events;
         (events, *drawings) = heavy(move || {
             let mut shapes = atlas.choose(&Choice::default());
             shapes.retain(|it| it.bounds(&world, 0.0).is_some_and(|it| it.overlaps(&area)));
-            (sent.update(&world, &shapes, time.unix_us), sent)
+            (sent.update(&world, (&shapes, &kept), time.unix_us), sent)
         })
         .await;
         events

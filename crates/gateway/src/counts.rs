@@ -92,8 +92,9 @@ fn count(world: &World, glance: Glance, by: By) -> Result<api::Counts> {
     Ok(api::Counts { tick: picture.tick().0, total, counts, stale: stale.clone() })
 }
 
-/// The places of the filter's shapes that lie over a stale region, or may themselves have changed.
-fn shapes_in_doubt(world: &World, Glance { filter, stale, .. }: &Glance) -> BTreeSet<usize> {
+/// The places of the filter's shapes that lie over a stale region or over one whose owner is unknown, or may
+/// themselves have changed.
+fn shapes_in_doubt(world: &World, Glance { picture, filter, stale }: &Glance) -> BTreeSet<usize> {
     let Some(set) = filter.shapes() else { return BTreeSet::new() };
     let regions = BTreeSet::from_iter(stale.iter().map(|it| RegionId(it.region as u16)));
     let homes = set.shapes().iter().map(|it| world.home_of_shapes(it.agency)).enumerate();
@@ -102,5 +103,6 @@ fn shapes_in_doubt(world: &World, Glance { filter, stale, .. }: &Glance) -> BTre
         .iter()
         .flat_map(|region| set.near(world.region(*region).bounds))
         .chain(changed)
+        .chain(picture.undecided(filter).flat_map(|it| set.holders(it.seen.position)))
         .collect()
 }

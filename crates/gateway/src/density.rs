@@ -85,6 +85,9 @@ pub struct Density {
     rows: u32,
     counts: Vec<u32>,
     fire: Vec<u32>,
+    /// By cell, those that are at the border of a region in `loading`, unless they have come out of it again.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    uncertain: Vec<u32>,
     regions: Vec<Source>,
     loading: Vec<RegionId>,
 }
@@ -135,13 +138,13 @@ impl Density {
         }
         Count::passed_on(&filter.regions, all).into_iter().for_each(|(kind, at)| add(kind, at, -1));
         let (bbox_m, bbox) = ([min.x, min.y, max.x, max.y].map(metres), [west, south, east, north]);
-        Self { bbox_m, bbox, columns, rows, counts, fire, regions, loading }
+        Self { bbox_m, bbox, columns, rows, counts, fire, uncertain: Vec::new(), regions, loading }
     }
 
     /// Adds the squares of the regions that had no count. The grid must be [made of them](Grid::is_made_of_squares).
     pub fn filled(mut self, kinds: Kinds, grid: Grid, (tick, all): (Tick, &Owned)) -> Self {
         let Some(side) = grid.square_side() else { return self };
-        let Self { counts, fire, regions, loading, .. } = &mut self;
+        let Self { counts, fire, uncertain, regions, loading, .. } = &mut self;
         for region in loading.extract_if(.., |region| all.contains_key(region)) {
             for (corner, by_kind) in all[&region].sums(side) {
                 let Some(cell) = grid.cell_at(*corner) else { continue };
@@ -150,6 +153,11 @@ impl Density {
                         &mut (if kind == Kind::Fire { &mut *fire } else { &mut *counts })[cell];
                     *count = count.saturating_add(by_kind[kind as usize]);
                 }
+            }
+            for (_, corner, more) in all[&region].undecided().filter(|it| kinds.contains(it.0)) {
+                let Some(cell) = grid.cell_at(corner) else { continue };
+                uncertain.resize(counts.len(), 0);
+                uncertain[cell] = uncertain[cell].saturating_add(more);
             }
             regions.push(Source { region, tick, live: false });
         }

@@ -1,6 +1,9 @@
 //! What a gateway has only if it serves a running world.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
 
 use baton_client::{Alarms, Client};
 use baton_protocol::{Phase, RegionId, Tick};
@@ -10,10 +13,9 @@ use crate::{
     density::{AGE_MAX, Census, Certified, Counts, Grid, Headcount},
     error::Result,
     filter::Filter,
-    frames::Frames,
+    frames::{Frames, VIEW_PATIENCE},
     status::{Survey, Surveyor},
     watch::Timekeeper,
-    world_clock::WorldClock,
 };
 
 pub struct Live {
@@ -23,14 +25,16 @@ pub struct Live {
     pub timekeeper: Arc<Timekeeper>,
     pub frames: Arc<Frames>,
     surveyor: Surveyor,
+    /// Since when no survey has heard of any region.
+    cut_off: Mutex<Option<Instant>>,
 }
 
 impl Live {
     pub fn new(client: Arc<Client>, timeout: Duration) -> Arc<Self> {
         let timekeeper = Timekeeper::new(client.clone(), timeout);
         let frames = Frames::new(client.clone());
-        let (census, certified, surveyor) = Default::default();
-        Arc::new(Self { client, timekeeper, frames, census, certified, surveyor })
+        let (census, certified, surveyor, cut_off) = Default::default();
+        Arc::new(Self { client, timekeeper, frames, census, certified, surveyor, cut_off })
     }
 
     /// Starts the tasks that a gateway needs while it is served.
@@ -72,7 +76,7 @@ impl Live {
         self.client.time().tick.minus(age_s * self.client.world().tick_hz())
     }
 
-    /// If the mirror follows all of the filter's regions: now, or else at the newest tick that all have reached.
+    /// If the mirror follows all of the filter's regions: those that are known to be as they are now.
     async fn mirrored(
         &self,
         gateway: &Gateway,
@@ -83,14 +87,24 @@ impl Live {
         if followed.count() < filter.regions.len() {
             return None;
         }
-        let now = gateway.as_it_stands(filter, &self.client.beat()).await;
-        let earlier = Headcount::of_picture(now.moved_back(), Counts::new(), false);
-        let now = Headcount::of_picture(now, Counts::new(), is_live);
-        Some(Headcount::best([now, earlier], &filter.regions))
+        let now = self.client.confirm_present(&filter.regions, VIEW_PATIENCE).await.ok()?;
+        let picture = gateway.as_it_stands(filter, &now, &self.client.schedule()).await;
+        Some(Headcount::of_picture(picture, Counts::new(), is_live))
     }
 
-    /// From the counts that all callers share.
+    /// From the counts that all callers share. A gateway that is cut off cannot renew those, nor tell that a pause lasts.
     async fn shared(
+        &self,
+        gateway: &Arc<Gateway>,
+        wanted: (&[RegionId], Grid),
+        age_max: Option<Duration>,
+    ) -> Headcount {
+        let best = self.best_shared(gateway, wanted, age_max).await;
+        let is_old = |since: Instant| since.elapsed() > AGE_MAX || best.tick() < self.oldest(None);
+        if self.cut_off().is_some_and(is_old) { Headcount::default() } else { best }
+    }
+
+    async fn best_shared(
         &self,
         gateway: &Arc<Gateway>,
         (regions, grid): (&[RegionId], Grid),
@@ -115,7 +129,11 @@ impl Live {
         let is_paused = matches!(time.phase, Phase::Paused { .. });
         if is_paused && reading.is_played_on(world, time.tick, age_max) {
             // The squares are shown until the regions have been played on to the pause.
-            return Headcount::best([squares, by_entities.await], regions);
+            let played = by_entities.await;
+            return match self.census.has_ended(regions, time.tick) {
+                true => played,
+                false => Headcount::best([squares, played], regions),
+            };
         }
         squares
     }
@@ -125,7 +143,15 @@ impl Live {
     }
 
     pub async fn survey(&self) -> Result<Arc<Survey>> {
-        self.surveyor.status(&self.client).await
+        let survey = self.surveyor.status(&self.client).await?;
+        let is_cut_off = survey.status.regions.iter().all(|region| region.tick.is_none());
+        let mut since = self.cut_off();
+        *since = is_cut_off.then(|| since.unwrap_or_else(Instant::now));
+        Ok(survey)
+    }
+
+    fn cut_off(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.cut_off.lock().expect("no reader has panicked")
     }
 
     /// Surveys the servers for ever, so that a stall shows in the log though nobody is asking.

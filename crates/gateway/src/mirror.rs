@@ -13,6 +13,7 @@ mod feed;
 mod gather;
 mod index;
 mod listing;
+mod lists;
 mod pages;
 mod picture;
 mod reading;
@@ -33,9 +34,10 @@ use std::{
     time::Duration,
 };
 
+use baton_client::{Behind, Crossing, Ownership};
 use baton_protocol::{EntityId, RegionId, Tick, World};
 pub use feed::Feed;
-pub use gather::{At, PATIENCE, nearly, preload};
+pub use gather::{At, PATIENCE, Patience, nearly, preload};
 pub use index::Row;
 pub use listing::Listing;
 pub use pages::{Bookmark, Change};
@@ -295,13 +297,14 @@ impl Mirror {
 
     /// The regions whose newest ticks have an entity with this id, but for those that a neighbour has
     /// taken it from. `None` unless the mirror has every region, since colluders may have given the id to
-    /// an entity in any.
+    /// an entity in any. They are only leads, which a snapshot must prove.
     pub fn holders(&self, id: EntityId) -> Option<Vec<RegionId>> {
         let sheets = Vec::from_iter(self.followed().iter().filter_map(|feed| feed.sheet()));
         let holds = |region: &RegionId| {
             let is_taken = |(to, number): (RegionId, u64)| {
-                let there = sheets.get(to.index());
-                there.is_some_and(|it| it.read().ledger.verdicts.has_accepted(*region, number))
+                let there = sheets.get(to.index()).map(|it| it.read().ledger.verdicts.clone());
+                let crossing = Crossing { source: *region, to, number };
+                crossing.owner(there.as_ref(), Behind::default()) == Ownership::Destination
             };
             let releases = sheets[region.index()].read().releases_of(id);
             !releases.into_iter().all(is_taken) || sheets[region.index()].read().keeps(id)

@@ -21,6 +21,7 @@ use survey::Counts;
 use crate::{
     api::{self, outgoing},
     error::Result,
+    filter::Filter,
     mirror::{Mirror, Picture},
 };
 
@@ -122,6 +123,13 @@ impl Replay {
         patience: Duration,
     ) -> Result<Picture> {
         Picture::of_past(mirror, &self.recorded(regions, tick)?, tick, patience).await
+    }
+
+    /// Those of the judges that a reader of the picture wants which have its tick. The others are stale.
+    pub(crate) fn judges(&self, picture: &Picture, filter: &Filter) -> Vec<RegionId> {
+        let mut judges = picture.judges_wanted(filter);
+        judges.retain(|region| self.archive.run(*region, picture.tick()).is_some());
+        judges
     }
 
     /// Why no block follows the last tick of a run.

@@ -4,7 +4,6 @@
 //! regions, however many entities they hold. One that spans too many for the mirror is [`wide`].
 
 mod beat;
-mod copies;
 mod cursor;
 mod edges;
 mod pace;
@@ -33,7 +32,7 @@ use tokio::{
 use updates::Updates;
 use wide::WideRun;
 #[cfg(test)]
-pub use {copies::Copies, pace::Pace, table::Table, wide_table::WideTable};
+pub use {pace::Pace, table::Table, wide_table::WideTable};
 
 use crate::{
     api,

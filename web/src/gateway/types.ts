@@ -215,6 +215,8 @@ export interface Density {
   rows: number;
   counts: number[];
   fire: number[];
+  /** Those at the border of a region that is loading, who may have gone on. */
+  uncertain?: number[];
   regions: { region: number; tick: number; live: boolean }[];
   loading: number[];
 }

@@ -9,11 +9,12 @@ import { DENSITY_RAMP, FIRE, type Rgb } from "./palette";
 export const DENSITY_SCALE = [1000, 100_000] as const;
 
 export function densityLayer(world: World, density: Density): BitmapLayer {
-  const { bbox, bbox_m, columns, rows, counts, fire } = density;
+  const { bbox, bbox_m, columns, rows, counts, fire, uncertain } = density;
   const cellKm2 = ((bbox_m[2] - bbox_m[0]) * (bbox_m[3] - bbox_m[1])) / (columns * rows * 1e6);
   const [least, most] = DENSITY_SCALE;
   const image = new ImageData(columns, rows);
-  counts.forEach((count, cell) => {
+  counts.forEach((sure, cell) => {
+    const count = sure + (uncertain?.[cell] ?? 0);
     if (count + fire[cell] === 0) return;
     const crowd = shade(Math.log((count || 1) / cellKm2 / least) / Math.log(most / least));
     const colour = mix(crowd, FIRE, 1 - 0.3 ** fire[cell]);

@@ -11,30 +11,37 @@ use baton_shapes::{Drawn, Path};
 use quick_xml::escape::escape;
 
 use super::events::{EXERCISE, STALE_US, event, uid};
-use crate::api::outgoing::agency_name;
+use crate::{api::outgoing::agency_name, atlases::Kept};
 
 const REPEAT_US: i64 = 30_000_000;
 /// These two are for each agency, so that none can crowd out another's shapes, or hold up the feed.
 const POINTS_MAX: usize = 1_000_000;
 const OUTLINES_MAX: usize = 500;
 
-/// What one reader has been sent: by `uid`, the shape's tick and when.
+/// What one reader has been sent: by `uid`, the shape's tick, whether it was stale, and when.
 #[derive(Default)]
-pub struct Drawings(BTreeMap<String, (Tick, i64)>);
+pub struct Drawings(BTreeMap<String, (Tick, bool, i64)>);
 
 impl Drawings {
     /// The events that bring the reader up to date with these shapes, which are in order of agency.
-    pub fn update(&mut self, world: &World, shapes: &[Arc<Drawn>], now_us: i64) -> String {
+    pub fn update(
+        &mut self,
+        world: &World,
+        (shapes, kept): (&[Arc<Drawn>], &Kept),
+        now_us: i64,
+    ) -> String {
         let (mut former, mut events) = (mem::take(&mut self.0), String::new());
         for (number, drawn) in shapes.chunk_by(|a, b| a.agency == b.agency).flat_map(outlines) {
             let name = blake3::hash(folded(&drawn.shape.name).as_bytes()).to_hex();
             let uid = uid(world, format!("shape.{}.{}.{number}", drawn.agency, &name[..16]));
-            let is_fresh = |(tick, sent_us): &(Tick, i64)| {
-                *tick == drawn.tick && (0..REPEAT_US).contains(&(now_us - sent_us))
+            let is_stale = kept.is_stale(world.home_of_shapes(drawn.agency));
+            let is_fresh = |(tick, was_stale, sent_us): &(Tick, bool, i64)| {
+                (*tick, *was_stale) == (drawn.tick, is_stale)
+                    && (0..REPEAT_US).contains(&(now_us - sent_us))
             };
             let sent = former.remove(&uid).filter(is_fresh).unwrap_or_else(|| {
-                events += &outline(world, &uid, (drawn, &drawn.sketch()[number]), now_us);
-                (drawn.tick, now_us)
+                events += &outline(world, &uid, (drawn, &drawn.sketch()[number]), is_stale, now_us);
+                (drawn.tick, is_stale, now_us)
             });
             self.0.insert(uid, sent);
         }
@@ -62,9 +69,16 @@ fn outlines(shapes: &[Arc<Drawn>]) -> Vec<(usize, &Drawn)> {
     all
 }
 
-fn outline(world: &World, uid: &str, (drawn, path): (&Drawn, &Path), now_us: i64) -> String {
+fn outline(
+    world: &World,
+    uid: &str,
+    (drawn, path): (&Drawn, &Path),
+    is_stale: bool,
+    now_us: i64,
+) -> String {
     let class = drawn.shape.class.as_deref();
     let argb: u32 = match &*folded(class.unwrap_or_default()) {
+        _ if is_stale => 0xff8e_8e93,
         "perimeter" => 0xffff_3b30,
         "zone" => 0xffff_cc00,
         "closure" => 0xffaf_52de,
@@ -72,6 +86,7 @@ fn outline(world: &World, uid: &str, (drawn, path): (&Drawn, &Path), now_us: i64
     };
     let mut remarks = format!("{EXERCISE} Drawn by {}.", agency_name(world, drawn.agency));
     remarks.extend(class.map(|class| format!(" Class: {class}.")));
+    remarks.extend(is_stale.then_some(" STALE: the region that keeps it is not being heard from."));
     let link = |[lon, lat]: &[f64; 2]| format!("<link point=\"{lat:.7},{lon:.7}\"/>");
     let detail = format!(
         "{}<strokeColor value=\"{}\"/><strokeWeight value=\"3.0\"/><fillColor value=\"0\"/>\

@@ -59,6 +59,11 @@ impl Census {
         self.best(regions)
     }
 
+    /// Whether it has counted all of these regions at this tick that it is likely to.
+    pub fn has_ended(&self, regions: &[RegionId], tick: Tick) -> bool {
+        self.state().newest.as_ref().is_some_and(|it| it.tick == tick && it.has_ended(regions))
+    }
+
     fn best(&self, regions: &[RegionId]) -> Headcount {
         let rounds = Vec::from_iter(self.state().rounds().cloned());
         Headcount::best(rounds.iter().map(|it| it.headcount(regions)), regions)

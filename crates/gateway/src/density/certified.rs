@@ -128,7 +128,10 @@ impl Certified {
         for (tick, counts) in &reader.counts {
             if by_tick.get(tick).is_none_or(|owned| owned.len() < counts.0.len()) {
                 let (world, counts) = (world.clone(), counts.clone());
-                by_tick.insert(*tick, blocking(move || owned(&world, &counts).into()).await);
+                by_tick.insert(
+                    *tick,
+                    blocking(move || OwnedSquares::of_each(&world, &counts).into()).await,
+                );
             }
         }
         self.last().insert(Reading { tick, by_tick, ended: Instant::now() }).clone()
@@ -137,13 +140,6 @@ impl Certified {
     fn last(&self) -> MutexGuard<'_, Option<Reading>> {
         self.last.lock().expect("counting does not panic")
     }
-}
-
-fn owned(world: &World, counts: &RegionCounts) -> Owned {
-    let owned = world.region_ids().filter_map(|it| {
-        Some((it, OwnedSquares::new(world.region(it).bounds, counts.owned_by(world, it)?.1)))
-    });
-    owned.collect()
 }
 
 #[derive(Default)]

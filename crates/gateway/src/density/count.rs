@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use baton_client::Verdicts;
+use baton_client::{Behind, Crossing, Ownership, Verdicts};
 use baton_protocol::{Entity, EntityId, Kind, Kinds, Point, Rect, RegionId, Tick};
 use rustc_hash::FxHashMap;
 
@@ -120,7 +120,9 @@ impl Count {
     /// H6: those that it visits although another of these counts, which are of its tick, has accepted them.
     pub fn taken(&self, region: RegionId, all: &Counts) -> impl Iterator<Item = (Kind, Point)> {
         let taken = self.released.iter().filter(move |it| {
-            all.get(&it.to).is_some_and(|there| there.verdicts.has_accepted(region, it.number))
+            let crossing = Crossing { source: region, to: it.to, number: it.number };
+            let there = all.get(&it.to).map(|there| &there.verdicts);
+            crossing.owner(there, Behind::default()) == Ownership::Destination
         });
         taken.map(|it| place_of(it.dot))
     }

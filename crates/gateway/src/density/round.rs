@@ -113,6 +113,13 @@ impl Round {
         self.is_whole() || self.progress.borrow().last.elapsed() >= STALL
     }
 
+    /// The same for some regions, which may have been wanted only lately.
+    pub fn has_ended(&self, regions: &[RegionId]) -> bool {
+        let has_had_time =
+            |region| self.jobs().get(region).is_some_and(|it| it.0.elapsed() >= STALL);
+        self.is_over() && regions.iter().all(has_had_time)
+    }
+
     /// Whether it is time for the next.
     pub fn is_spent(&self) -> bool {
         let life = if self.is_whole() { self.progress.borrow().life } else { LIFE_MAX };

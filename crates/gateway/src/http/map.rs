@@ -26,7 +26,7 @@ use crate::{
     filter::Filter,
     frames::{FRAME, VIEW_PATIENCE},
     gateway::{Origin, Shared},
-    mirror::Picture,
+    mirror::{Patience, Picture},
     params::Params,
     prepared::{Encoding, Prepared},
     question::Question,
@@ -75,31 +75,28 @@ impl Sight {
         present: Option<&Present>,
         now: &Beat,
     ) -> Self {
-        let (picture, unheard) = match present {
-            Some(Present { tick, unheard }) => {
-                let at = (*tick, &*now.schedule);
-                (gateway.latest(&filter.regions, at, Duration::ZERO).await, unheard)
+        let (mirror, schedule) = (&gateway.mirror, &*now.schedule);
+        let picture = match present {
+            Some(present) => {
+                let patience = Patience { schedule, load_time: Duration::ZERO };
+                let picture = Picture::latest(mirror, &filter.regions, present, patience).await;
+                picture.judged(mirror, filter, patience).await
             }
-            None => (gateway.as_it_stands(filter, now).await, &filter.regions),
+            None => {
+                gateway.as_it_stands(filter, &gateway.unheard(filter, now.time), schedule).await
+            }
         };
-        Self::marked(gateway, picture, (filter, unheard), now)
+        Self::marked(gateway, picture, filter, now)
     }
 
     /// The same regions, as far on as all that kept up have got since. What was stale stays so.
     fn moved_on(self, gateway: &Gateway, filter: &Filter, now: &Beat) -> Self {
-        Self::marked(gateway, self.picture.moved_on(now.time.tick), (filter, &self.stale), now)
+        let picture = self.picture.moved_on(now.time.tick).with_unheard(&self.stale);
+        Self::marked(gateway, picture, filter, now)
     }
 
-    fn marked(
-        gateway: &Gateway,
-        picture: Picture,
-        (filter, unheard): (&Filter, &[RegionId]),
-        now: &Beat,
-    ) -> Self {
-        let (stale, loading) = picture
-            .stale(&filter.regions, unheard)
-            .into_iter()
-            .partition(|region| region.tick.is_some());
+    fn marked(gateway: &Gateway, picture: Picture, filter: &Filter, now: &Beat) -> Self {
+        let (stale, loading) = picture.stale(filter).into_iter().partition(|it| it.tick.is_some());
         Self::new(gateway, picture, [stale, loading], now, now.time.unix_us)
     }
 
@@ -109,11 +106,12 @@ impl Sight {
                 let present = client.confirm_present(&filter.regions, VIEW_PATIENCE).await.ok();
                 Self::live(gateway, filter, present.as_ref(), &client.beat()).await
             }
-            Vantage::Replayed(playhead) => {
-                let picture = gateway.replayed(playhead, &filter.regions).await?;
+            Vantage::Replayed(_) => {
+                let picture = gateway.glance(vantage, &filter.regions).await?;
+                let picture = gateway.judged(vantage, picture, filter).await?;
                 let now = Beat { time: vantage.time(), schedule: vantage.schedule() };
                 let due_us = vantage.due_times()(picture.tick()).unwrap_or_default();
-                let stale = picture.stale(&filter.regions, &[]);
+                let stale = picture.stale(filter);
                 Self::new(gateway, picture, [stale, Vec::new()], &now, due_us)
             }
         })

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_client::{Frozen, Mirror};
-use baton_protocol::{COMMAND_LIFETIME_TICKS_MAX, EntityId, Event, RegionId, Tick, Verdict};
+use baton_protocol::{COMMAND_LIFETIME_TICKS_MAX, EntityId, Event, RegionId, Tick, Verdict, World};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 const DEPARTED_MAX: usize = 1 << 18;
 
 pub struct Departures {
+    neighbours: Vec<RegionId>,
     /// By destination, oldest first.
     settled: BTreeMap<RegionId, VecDeque<Settled>>,
     /// The checkpoint's tick. What was settled by then is not known.
@@ -35,13 +36,18 @@ pub struct Settled {
 
 impl Departures {
     /// `retired` is from the mirror's checkpoint, and has the ticks at which they are forgotten.
-    pub fn new(mirror: &Mirror, retired: Vec<(EntityId, Tick)>) -> Self {
+    pub fn new(world: &World, mirror: &Mirror, retired: Vec<(EntityId, Tick)>) -> Self {
         let at = |(id, until): (_, Tick)| (id, until.minus(COMMAND_LIFETIME_TICKS_MAX));
         let (settled, forgotten_to, released) = Default::default();
         let (loaded_at, retired) = (mirror.tick(), retired.into_iter().map(at).collect());
-        let mut all = Self { settled, loaded_at, forgotten_to, released, retired };
+        let neighbours = world.neighbours(mirror.region()).to_vec();
+        let mut all = Self { neighbours, settled, loaded_at, forgotten_to, released, retired };
         mirror.frozen().for_each(|frozen| all.note_release(frozen));
         all
+    }
+
+    pub fn neighbours(&self) -> &[RegionId] {
+        &self.neighbours
     }
 
     fn note_release(&mut self, frozen: &Frozen) {
@@ -88,7 +94,8 @@ impl Departures {
 
     /// Whether it has every release to this destination that was settled after `since`.
     pub fn has_all(&self, to: RegionId, since: Tick) -> bool {
-        *self.forgotten_to.get(&to).unwrap_or(&self.loaded_at) <= since
+        !self.neighbours.contains(&to)
+            || *self.forgotten_to.get(&to).unwrap_or(&self.loaded_at) <= since
     }
 
     /// A release that has been settled. They are settled in the order of their numbers.

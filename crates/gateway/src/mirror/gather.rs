@@ -6,20 +6,23 @@ use std::{
     time::Duration,
 };
 
-use baton_client::Error;
+use baton_client::{Error, Present, RegionLists};
 use baton_protocol::{RegionId, Schedule, Tick};
 use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Feed, Mirror, Picture, View};
+use super::{Feed, Mirror, Picture, View, lists::Lists};
 use crate::{
     error::{Code, Result},
     filter::Filter,
+    work::heavy,
 };
 
 /// How long a reader that can show a region as stale waits for one that is late. It is enough for a
 /// change of leader, and too short for the map to look frozen.
 pub const PATIENCE: Duration = Duration::from_millis(500);
+/// The most regions that are followed at once for one reader's verdicts. Any others are stale.
+const JUDGES_MAX: usize = 512;
 
 /// The tick that was due [`PATIENCE`] before this one. A region that has not reached it is not waited for.
 /// It cannot be asked to come closer: its blocks may take that long to reach us.
@@ -43,6 +46,11 @@ impl At {
         tick
     }
 
+    /// The views that have come keep their sheets from forgetting. That is free only in feeds of the past.
+    fn wait(self, patience: Duration) -> Wait {
+        if matches!(self, Self::Now(_)) { Wait::InAll(patience) } else { Wait::ForEach(patience) }
+    }
+
     /// The region's feed of the present, if that is what is read.
     fn feed(self, mirror: &Mirror, region: RegionId) -> Option<Arc<Feed>> {
         match self {
@@ -51,6 +59,15 @@ impl At {
             Self::Past(_) => None,
         }
     }
+}
+
+/// How long a reader of "now" waits for regions that it can show as stale.
+#[derive(Clone, Copy)]
+pub struct Patience<'a> {
+    /// It says which regions are [`nearly`] there, and so are waited for.
+    pub schedule: &'a Schedule,
+    /// One that is loading is waited for until it has been so for this long, which another reader may have used up.
+    pub load_time: Duration,
 }
 
 /// By source, the newest release whose verdict is needed.
@@ -66,20 +83,28 @@ impl Picture {
         patience: Duration,
     ) -> Result<Self> {
         let tick = at.tick();
-        // The views that have come keep their sheets from forgetting. That is free only in feeds of the past.
-        let wait =
-            if matches!(at, At::Now(_)) { Wait::InAll(patience) } else { Wait::ForEach(patience) };
         // They are held to the end, or a later reader would load again those that have come, ahead of the rest.
         let feeds = Vec::from_iter(filter.regions.iter().filter_map(|it| at.feed(mirror, *it)));
         let loads = feeds.iter().filter(|feed| !feed.follows());
         let began = loads.map(|feed| feed.began()).fold(Instant::now(), Instant::min);
-        let picture = Self::new(tick, tick, views(mirror, &filter.regions, at, wait).await?);
+        let picture =
+            Self::new(tick, tick, views(mirror, &filter.regions, at, at.wait(patience)).await?);
         if !matches!(at, At::Now(_)) {
             mirror.uptake.note(filter.regions.len(), began);
         }
+        picture.decided(mirror, filter, at, patience).await
+    }
 
+    /// Adds the verdicts on whatever passes the filter and is crossing, or fails as [`Self::exact`] does.
+    pub async fn decided(
+        self,
+        mirror: &Mirror,
+        filter: &Filter,
+        at: At,
+        patience: Duration,
+    ) -> Result<Self> {
         let mut awaited = BTreeMap::<_, Awaited>::new();
-        for released in picture.undecided(filter) {
+        for released in self.undecided(filter) {
             let region = released.seen.region;
             if !mirror.source.world().neighbours(region).contains(&released.to) {
                 return Err(Error::Inconsistent { region, tick: released.at }.into());
@@ -90,7 +115,7 @@ impl Picture {
         let verdicts = awaited
             .into_iter()
             .map(|(to, numbers)| (to, await_view(mirror, to, at, Some(numbers))));
-        Ok(picture.with(all(mirror, verdicts.collect(), wait).await?))
+        Ok(self.with(all(mirror, verdicts.collect(), at.wait(patience)).await?))
     }
 
     /// These regions alone, all at `tick`.
@@ -107,14 +132,37 @@ impl Picture {
         ))
     }
 
-    /// The regions at `tick`, but for those that are late. One that is loading is waited for until it has
-    /// been so for `load_time`, which another reader may have used up.
+    /// The regions at the tick of a roll call, but for those that are late. The mirror goes on following them.
     pub async fn latest(
         mirror: &Mirror,
         regions: &[RegionId],
-        (tick, schedule): (Tick, &Schedule),
-        load_time: Duration,
+        now: &Present,
+        patience: Patience<'_>,
     ) -> Self {
+        Self::near(mirror, regions, now.tick, patience).await.with_unheard(&now.unheard)
+    }
+
+    /// Adds the [judges](Self::judges_wanted) that a reader needs, as far as they keep up.
+    pub async fn judged(self, mirror: &Mirror, filter: &Filter, patience: Patience<'_>) -> Self {
+        let mut judges = self.judges_wanted(filter);
+        judges.truncate(JUDGES_MAX);
+        let judges = Self::near(mirror, &judges, self.tick(), patience).await;
+        self.and(judges)
+    }
+
+    /// Has these lists in place of any before. None is after its tick.
+    pub async fn listing(self, mirror: &Mirror, lists: RegionLists) -> Self {
+        let world = mirror.world().clone();
+        heavy(move || self.with_lists(Lists::new(&world, lists))).await
+    }
+
+    async fn near(
+        mirror: &Mirror,
+        regions: &[RegionId],
+        tick: Tick,
+        Patience { schedule, load_time }: Patience<'_>,
+    ) -> Self {
+        let _followed = Vec::from_iter(regions.iter().map(|it| mirror.follow(*it, tick)));
         let view = async |region| {
             let loaded_by = mirror.open(region, tick).ok()?.feed()?.began() + load_time;
             let (feed, view) = timeout_at(loaded_by, mirror.load(region, tick)).await.ok()?.ok()?;

@@ -33,7 +33,7 @@ impl Ledger {
     pub fn new(world: &World, checkpoint: VerifiedCheckpoint) -> Self {
         let (verdicts, retired) = (Verdicts::at(world, &checkpoint), checkpoint.retired.clone());
         let mirror = Mirror::new(world, checkpoint);
-        Self { departures: Departures::new(&mirror, retired), mirror, verdicts }
+        Self { departures: Departures::new(world, &mirror, retired), mirror, verdicts }
     }
 
     pub fn tick(&self) -> Tick {

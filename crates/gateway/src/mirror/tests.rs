@@ -25,6 +25,7 @@ mod screens;
 mod sharing;
 mod simulation;
 mod stage;
+mod truths;
 mod waits;
 mod wide;
 
@@ -74,6 +75,17 @@ fn play(dice: &mut Dice) -> History {
 }
 
 fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
+    play_with(fixture, dice, |_, _, _| false, |_, _, _| Vec::new())
+}
+
+/// `is_cut` says whether nothing gets from one region to another in a tick. `orders` gives a region's for a tick, and
+/// is told the owners before it.
+fn play_with(
+    fixture: Fixture,
+    dice: &mut Dice,
+    is_cut: impl Fn(RegionId, RegionId, Tick) -> bool,
+    mut orders: impl FnMut(RegionId, Tick, &Owners) -> Vec<Order>,
+) -> History {
     let world = fixture.world.clone();
     let rules: Arc<dyn Rules> = Arc::new(StandardRules);
     let restore = |id: RegionId| {
@@ -87,7 +99,7 @@ fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
     let mut owners = vec![Owners::from_iter(world.region_ids().flat_map(born))];
     let (mut blocks, mut refusals) = (vec![Vec::new(); regions.len()], 0);
     let (mut verifier, mut lists) = (Verifier::new(world.clone()), vec![Vec::new(); regions.len()]);
-    let mut borders = BTreeMap::<_, VecDeque<Hashed<Batch>>>::new();
+    let (mut borders, mut numbers) = (BTreeMap::<_, VecDeque<Hashed<Batch>>>::new(), 0);
 
     for tick in (1..=TICKS).map(Tick) {
         let mut now = owners[owners.len() - 1].clone();
@@ -95,9 +107,19 @@ fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
             let (here, mut inputs) = (region.id(), TickInputs::default());
             for from in world.neighbours(here).iter().filter(|_| dice.random_bool(0.3)) {
                 let stream = borders.entry((*from, here)).or_default();
-                while let Some(batch) = stream.pop_front_if(|batch| batch.tick < tick) {
+                let is_due = |it: &mut Hashed<Batch>| it.tick < tick && !is_cut(*from, here, tick);
+                while let Some(batch) = stream.pop_front_if(is_due) {
                     inputs.batches.push((*from, batch));
                 }
+            }
+            for order in orders(here, tick, &owners[owners.len() - 1]) {
+                numbers += 1;
+                let (valid_from, valid_until) = (tick, tick.plus(4));
+                let list =
+                    vec![Command { number: numbers, after: None, valid_from, valid_until, order }];
+                let (agency, client) = (AgencyId(0), ClientId(0));
+                let commands = Commands { region: here, agency, client, tick, list };
+                inputs.commands.push(Hashed::new(commands));
             }
             let inputs = Inputs { ticks: vec![inputs], rejoins: Vec::new(), amending: None };
             let staged = region.stage(Seat(0), &inputs).unwrap();
@@ -110,8 +132,10 @@ fn play_in(fixture: Fixture, dice: &mut Dice) -> History {
             let ticks = block.ticks().unwrap();
             let block = VerifiedBlock { certified: verifier.block(block).unwrap(), ticks };
             for (_, event) in block.events() {
-                if let Event::Arrived { entity, .. } = event {
-                    now.insert(entity.id, (here, entity.hops));
+                match event {
+                    Event::Arrived { entity, .. } => _ = now.insert(entity.id, (here, entity.hops)),
+                    Event::Retired(id) => _ = now.remove(id),
+                    _ => {}
                 }
                 refusals += usize::from(matches!(event, Event::Refused { .. }));
             }
@@ -202,7 +226,7 @@ fn everyone_is_shown_once_however_regions_stall_and_under_their_owner_when_none_
             );
             let few = owners(&picture.entities(&filter, 5).0);
             assert!(few.iter().all(|(id, owner)| table[id] == *owner), "seed {seed}, tick {tick}");
-            if picture.stale(&filter.regions, &[]).is_empty() {
+            if picture.behind(&filter.regions).is_empty() {
                 assert_eq!(table, truth, "seed {seed}, tick {tick}");
                 level += 1;
             } else {
@@ -224,7 +248,7 @@ fn nobody_is_gone_for_crossing_into_a_region_that_is_still_loading() {
             let (truth, tick) = (&history.owners[picture.tick().0 as usize], picture.tick());
             let gone = before.keys().find(|id| !table.contains_key(id));
             assert_eq!(gone, None, "seed {seed}, tick {tick}");
-            if picture.stale(&filter.regions, &[]).is_empty() {
+            if picture.behind(&filter.regions).is_empty() {
                 assert_eq!(table, truth, "seed {seed}, tick {tick}");
             }
             before = table.clone();
@@ -260,7 +284,7 @@ fn an_old_copy_never_stands_for_one_that_has_walked_into_the_area() {
                     truth.get(&entity.id),
                     "seed {seed}, tick {tick}"
                 );
-                checked += usize::from(!picture.stale(&filter.regions, &[]).is_empty());
+                checked += usize::from(!picture.behind(&filter.regions).is_empty());
             }
         });
         assert!(checked > 50, "seed {seed} tried too little");
@@ -273,7 +297,7 @@ fn a_watch_of_an_area_is_exact_whenever_it_can_be_resumed() {
         let dice = &mut dice;
         let mut shown = 0;
         watch(&history, &filter, 0, dice, |picture, table| {
-            if picture.stale(&filter.regions, &[]).is_empty() {
+            if picture.behind(&filter.regions).is_empty() {
                 let tick = picture.tick();
                 assert_eq!(
                     owners(&picture.entities(&filter, 1_000).0),

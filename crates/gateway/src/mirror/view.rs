@@ -57,11 +57,7 @@ impl View {
 
     /// Its sheet at a tick that is no earlier, or at its newest.
     pub(super) fn moved_on(&self, tick: Tick) -> Self {
-        self.at(tick).expect("we hold an earlier page")
-    }
-
-    pub(super) fn at(&self, tick: Tick) -> Option<Self> {
-        Self::new(self.sheet.clone(), tick)
+        Self::new(self.sheet.clone(), tick).expect("we hold an earlier page")
     }
 
     /// Whether it can tell the changes since that tick.
@@ -203,26 +199,42 @@ impl View {
     /// The open releases that the filter admits, whatever their places and labels. `heard_to` says how
     /// far the reader has heard a neighbour. What has since been settled as accepted there is listed too.
     pub fn released(&self, filter: &Filter, heard_to: impl Fn(RegionId) -> Tick) -> Vec<Released> {
+        let (mut released, tick) = (self.open(filter, |_| true), self.tick());
+        let sheet = self.sheet.read();
+        let since = |to| Some(heard_to(to)).filter(|it| *it < tick).unwrap_or(Tick::NEVER);
+        let departed = sheet.ledger.departures.settled(since);
+        let departed = departed.filter(|it| it.at <= tick && it.verdict == Verdict::Accept);
+        released.extend(departed.flat_map(|it| self.see_members(&it.frozen, filter, false)));
+        released
+    }
+
+    /// Only the open ones, and only to some neighbours.
+    pub fn open(&self, filter: &Filter, is_wanted: impl Fn(RegionId) -> bool) -> Vec<Released> {
         let (sheet, tick) = (self.sheet.read(), self.tick());
         let Ledger { mirror, departures, .. } = &sheet.ledger;
+        if !departures.neighbours().iter().any(|to| is_wanted(*to)) {
+            return Vec::new();
+        }
         let open = self.page.open.get_or_init(|| {
             let settled_since = departures.settled(|_| tick).map(|it| &it.frozen);
             let open = mirror.frozen().chain(settled_since).filter(|it| it.released_at <= tick);
             open.flat_map(|it| it.members().map(|each| (Class::of(each), (it.to, it.number))))
                 .collect()
         });
-        let open = open.wanted_by(filter).filter_map(|(to, number)| {
-            Some((mirror.release(to, number).or_else(|| departures.release(to, number))?, true))
-        });
-        let departed = departures
-            .settled(|to| Some(heard_to(to)).filter(|it| *it < tick).unwrap_or(Tick::NEVER));
-        let departed = departed.filter(|it| it.at <= tick && it.verdict == Verdict::Accept);
-        let mut released = Vec::new();
-        for (frozen, is_open) in open.chain(departed.map(|it| (&it.frozen, false))) {
-            let members = frozen.members().filter(|entity| filter.admits_but_for_label(entity));
-            released.extend(members.map(|entity| self.see_released(frozen, entity, is_open)));
-        }
-        released
+        let open = open.wanted_by(filter).filter(|(to, _)| is_wanted(*to));
+        let open =
+            open.filter_map(|(to, n)| mirror.release(to, n).or_else(|| departures.release(to, n)));
+        open.flat_map(|frozen| self.see_members(frozen, filter, true)).collect()
+    }
+
+    fn see_members(
+        &self,
+        frozen: &Frozen,
+        filter: &Filter,
+        is_open: bool,
+    ) -> impl Iterator<Item = Released> {
+        let members = frozen.members().filter(|entity| filter.admits_but_for_label(entity));
+        members.map(move |entity| self.see_released(frozen, entity, is_open))
     }
 
     /// Once it has departed, this region has no news of it. So it keeps the tick at which it reached the

@@ -3,13 +3,11 @@
 use std::{iter, sync::Arc, time::Duration};
 
 use baton_protocol::Tick;
-use baton_shapes::{Atlas, Choice, Drawn, feature};
+use baton_shapes::{Choice, Drawn, feature};
 use futures_util::{
     StreamExt,
-    future::join_all,
     stream::{self, BoxStream},
 };
-use tokio::time::timeout_at;
 
 use crate::{
     Gateway,
@@ -28,23 +26,11 @@ const FIRST_LOAD: Duration = Duration::from_secs(2);
 const POINT_BYTES: usize = 48;
 
 impl Gateway {
-    /// For a feed of entities, which must not wait for a home of shapes that is in trouble.
-    pub(crate) async fn atlas_at_hand(&self, vantage: &Vantage, now: Tick) -> Option<Atlas> {
+    /// For a feed of entities, which must not wait long for a home of shapes that is in trouble.
+    pub(crate) async fn kept_for_a_feed(&self, vantage: &Vantage) -> Kept {
         let homes = Choice::default().homes(self.world());
-        let picture = match vantage {
-            Vantage::Now(_) => {
-                let views = homes.iter().map(|home| {
-                    let feed = self.mirror.follow(*home, now);
-                    async move {
-                        _ = timeout_at(feed.began() + FIRST_LOAD, feed.reach(feed.first())).await;
-                        feed.view(now).or_else(|| feed.view(Tick::NEVER))
-                    }
-                });
-                Picture::new(now, now, join_all(Vec::from_iter(views)).await.into_iter().flatten())
-            }
-            Vantage::Replayed(playhead) => self.replayed(playhead, &homes).await.ok()?,
-        };
-        Some(self.atlases.of(self.world(), &Kept::of(&picture, &homes, &[])).await)
+        let picture = self.glance_within(vantage, &homes, FIRST_LOAD).await;
+        Kept::of(&picture.unwrap_or_else(|_| Picture::new(Tick(0), Tick(0), [])), &homes)
     }
 
     /// A list in parts, each made as the one before is read. There is at least one.

@@ -19,7 +19,7 @@ pub struct Cursors {
 impl Cursors {
     pub fn of(world: &World) -> Self {
         let id = world.id().0;
-        let drawn = u64::from_be_bytes(*id.first_chunk().expect("an id has 32 bytes"));
+        let drawn = u64::from_be_bytes(*id.last_chunk().expect("an id has 32 bytes"));
         Self { origin: LOWEST + (drawn >> (u64::BITS - ORIGIN_BITS)) }
     }
 

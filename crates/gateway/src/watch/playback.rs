@@ -1,4 +1,5 @@
-//! A watch of a recording. No region is ever late there, so it waits for them all at each tick.
+//! A watch of a recording. No region is ever late there, so it waits for them all at each tick. Only a neighbour
+//! that is not recorded can be stale.
 
 use std::{mem, sync::Arc};
 
@@ -35,6 +36,7 @@ impl Playback {
         let (first, mut next) = (self.tick, self.tick);
         loop {
             let picture = self.picture(next.min(self.tick.plus(STRIDE_TICKS))).await?;
+            let stale = picture.stale(&self.watch.filter);
             let news;
             (news, table) = heavy(move || {
                 table.note(&picture);
@@ -46,8 +48,8 @@ impl Playback {
                 Some(_) => self.watch.share.claim(table.len())?,
                 None => _ = self.watch.share.set(table.len()),
             }
-            let is_known = is_resumed && next == first;
-            if !is_known && self.updates.tell(news, &[], next == first).await.is_err() {
+            let is_known = is_resumed && next == first && stale.is_empty();
+            if !is_known && self.updates.tell(news, &stale, next == first).await.is_err() {
                 return Ok(());
             } else if next == last {
                 return Err(self.playhead.replay.stops_at(last).into());
@@ -72,6 +74,8 @@ impl Playback {
         let read = try_join_all(self.watch.filter.regions.iter().copied().map(read)).await?;
         let (feeds, views): (_, Vec<_>) = read.into_iter().unzip();
         self.feeds = feeds;
-        Ok(Picture::new(tick, tick, views))
+        let picture = Picture::new(tick, tick, views);
+        let judges = self.playhead.replay.judges(&picture, &self.watch.filter);
+        Ok(picture.and(Picture::of_past(mirror, &judges, tick, self.watch.all.timeout).await?))
     }
 }

@@ -2,10 +2,10 @@
 //!
 //! Nothing queues up for a slow reader. The sheets' pages are its buffer, and after them the servers' history.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc, time::Duration};
 
 use baton_client::Present;
-use baton_protocol::Tick;
+use baton_protocol::{RegionId, Tick};
 use futures_util::future::{join_all, try_join_all};
 use tokio::{
     sync::watch,
@@ -21,7 +21,6 @@ use super::{
     vigil::Vigil,
 };
 use crate::{
-    api,
     error::Error,
     mirror::{Feed, Picture, View},
     work::heavy,
@@ -35,6 +34,10 @@ pub const STRIDE_TICKS: u32 = 10;
 const RECENT_TICKS: u32 = 400;
 /// A table with more entities is brought up to date on a thread apart.
 const LIGHT_ENTITIES_MAX: usize = 20_000;
+/// How long a watch waits for a judge to load, before it goes on and calls that stale.
+const JUDGE_LOAD: Duration = Duration::from_secs(2);
+/// A judge is followed for so long after something last crossed into it.
+const JUDGE_TICKS: u32 = 1_200;
 
 /// Why a run has ended.
 pub enum End {
@@ -59,6 +62,8 @@ pub struct Run<'a> {
     present: Vec<Arc<Feed>>,
     /// For each region, the feed that is read: the same, unless that has forgotten our tick.
     feeds: Vec<Arc<Feed>>,
+    /// The regions among those that are read for their verdicts alone, and when each was last wanted.
+    judges: BTreeMap<RegionId, Tick>,
     /// It is away while a thread works on it.
     table: Option<Table>,
     pace: Pace,
@@ -76,8 +81,7 @@ impl<'a> Run<'a> {
         resume: Option<Tick>,
     ) -> Self {
         let (all, filter, first) = (&watch.all, &watch.filter, resume.unwrap_or(now.tick));
-        let from =
-            if now.tick.since(first) <= RECENT_TICKS { first.min(now.tick) } else { now.tick };
+        let from = start_for(first, now.tick);
         let present = Vec::from_iter(filter.regions.iter().map(|it| all.mirror.follow(*it, from)));
         let beats = time.subscribe();
         let due_us = beats.borrow().schedule.due_us(first);
@@ -85,6 +89,7 @@ impl<'a> Run<'a> {
             beats,
             feeds: present.clone(),
             present,
+            judges: BTreeMap::new(),
             table: Some(Table::new(all.mirror.world(), filter.clone())),
             pace: Pace::default(),
             vigil: Vigil::new(now.unheard),
@@ -100,7 +105,7 @@ impl<'a> Run<'a> {
         let held = self.await_first().await?;
         let picture = self.picture(self.first).await?;
         drop(held);
-        let (mut stale, mut told) = (self.stale(&picture), self.first);
+        let (mut stale, mut told) = (picture.stale(&self.watch.filter), self.first);
         let news = self.news(picture).await;
         self.watch.room.take();
         let entities = self.table().len();
@@ -115,7 +120,7 @@ impl<'a> Run<'a> {
             let next = self.await_next(told, !stale.is_empty()).await?;
             let (ControlFlow::Continue(tick) | ControlFlow::Break(tick)) = next;
             let picture = self.picture(tick).await?;
-            let now_stale = self.stale(&picture);
+            let now_stale = picture.stale(&self.watch.filter);
             if next.is_continue() || (tick == told && now_stale == stale) {
                 self.on_table(picture, Table::note).await;
                 continue;
@@ -180,7 +185,30 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// The filter's regions, and those that say who owns what is crossing out of them.
     async fn picture(&mut self, tick: Tick) -> Result<Picture, End> {
+        let picture = self.read(tick).await?;
+        let (Watch { all, filter, .. }, known) = (&*self.watch, self.present.len());
+        for judge in picture.judges(filter) {
+            if self.judges.insert(judge, tick).is_none() {
+                let now = self.beats.borrow().time.tick;
+                self.present.push(all.mirror.follow(judge, start_for(tick, now)));
+            }
+        }
+        let new = &self.present[known..];
+        self.feeds.extend_from_slice(new);
+        let load_time = if tick == self.first { all.timeout } else { JUDGE_LOAD };
+        join_all(new.iter().map(|it| timeout_at(it.began() + load_time, it.catch_up(tick)))).await;
+        let is_whole = new.is_empty();
+        for (judge, _) in self.judges.extract_if(.., |_, at| tick.since(*at) > JUDGE_TICKS) {
+            self.present.retain(|feed| feed.region() != judge);
+            self.feeds.retain(|feed| feed.region() != judge);
+        }
+        // The first picture has kept the other regions from forgetting the tick meanwhile.
+        if is_whole { Ok(picture) } else { self.read(tick).await }
+    }
+
+    async fn read(&mut self, tick: Tick) -> Result<Picture, End> {
         let schedule = self.beats.borrow().schedule.clone();
         loop {
             self.choose_feeds().await?;
@@ -191,7 +219,7 @@ impl<'a> Run<'a> {
                 if tick != self.last.0 {
                     self.last = (tick, schedule.due_us(tick));
                 }
-                return Ok(Picture::new(tick, self.first, views));
+                return Ok(Picture::new(tick, self.first, views).with_unheard(&self.vigil.unheard));
             }
         }
     }
@@ -225,10 +253,6 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    fn stale(&self, picture: &Picture) -> Vec<api::Stale> {
-        picture.stale(&self.watch.filter.regions, &self.vigil.unheard)
-    }
-
     async fn news(&mut self, picture: Picture) -> News {
         self.on_table(picture, Table::news).await
     }
@@ -250,4 +274,9 @@ impl<'a> Run<'a> {
         self.table = Some(table);
         result
     }
+}
+
+/// The tick as of which a region is loaded that the mirror lacks, for a reader of this one.
+fn start_for(tick: Tick, now: Tick) -> Tick {
+    if now.since(tick) <= RECENT_TICKS { tick.min(now) } else { now }
 }

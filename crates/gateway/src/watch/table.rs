@@ -24,6 +24,8 @@ pub struct Table {
     /// Entities that are shown as frozen, or that no view has. They are checked at every update,
     /// because their owner can change with no event that names them.
     unsure: Vec<EntityId>,
+    /// Those of them that no view had at the last update. Each may be in a stale region, or gone.
+    uncertain: Vec<EntityId>,
     /// The live copies of ids that have several. The table has one, and each of the others is either
     /// in a stale region or the work of colluders. So it is looked at whenever its region is current.
     doubled: BTreeSet<(EntityId, RegionId)>,
@@ -62,8 +64,8 @@ impl Table {
     pub fn new(world: &World, filter: Filter) -> Self {
         let cut = filter.regions.iter().filter(|it| filter.cuts(world.region(**it).bounds));
         let cut = cut.map(|region| (*region, Edges::default())).collect();
-        let (read_to, shown, unsure, doubled, leads, left) = Default::default();
-        Self { filter, read_to, cut, shown, unsure, doubled, leads, left }
+        let (read_to, shown, unsure, uncertain, doubled, leads, left) = Default::default();
+        Self { filter, read_to, cut, shown, unsure, uncertain, doubled, leads, left }
     }
 
     pub fn len(&self) -> usize {
@@ -99,19 +101,15 @@ impl Table {
             edges.flat_map(|edges| edges.take_due(view.tick())).for_each(|id| follow(id, false));
             let is_news =
                 |left: &Entity| shown.get(&left.id).is_some_and(|it| it.hops <= left.hops);
-            for seen in known.into_iter().flat_map(|known| view.handed_over(known, is_news)) {
-                let Entity { id, hops, .. } = *seen.entity;
-                if self.left.get(&id).is_none_or(|last| last.entity.hops < hops) {
-                    self.left.insert(id, seen);
-                }
-            }
+            let left = known.into_iter().flat_map(|known| view.handed_over(known, is_news));
+            left.for_each(|seen| note_handoff(&mut self.left, seen));
         }
     }
 
-    pub(super) fn news(&mut self, picture: &Picture) -> News {
+    pub fn news(&mut self, picture: &Picture) -> News {
         let (put, gone) = self.take(picture);
         let set_aside = [picture.set_aside(&self.filter), self.doubles(picture)].concat();
-        News { tick: picture.tick(), put, gone, set_aside }
+        News { tick: picture.tick(), put, gone, set_aside, uncertain: self.uncertain.clone() }
     }
 
     /// The entities to put in the table, and those to take out.
@@ -129,6 +127,14 @@ impl Table {
         }
 
         let may_lack_some = picture.may_lack_some(&self.filter);
+        if may_lack_some {
+            let is_news = |it: &Seen| {
+                self.shown.get(&it.entity.id).is_some_and(|shown| shown.hops <= it.entity.hops)
+            };
+            let left = picture.handed_out(&self.filter).filter(is_news);
+            left.for_each(|seen| note_handoff(&mut self.left, seen));
+        }
+        self.uncertain.clear();
         let (mut put, mut gone) = (Vec::new(), Vec::new());
         for (id, leads) in candidates {
             let shown = self.shown.get(&id).copied();
@@ -141,6 +147,8 @@ impl Table {
             // No view has the entity, but it may be in a stale region. It is kept as it was last known.
             if newest.is_none() && may_lack_some && in_doubt() {
                 newest = self.left.remove(&id);
+                let stays = newest.as_ref().is_none_or(|seen| self.filter.passes(seen));
+                self.uncertain.extend(stays.then_some(id));
                 if newest.is_none() {
                     self.unsure.push(id);
                     continue;
@@ -218,5 +226,12 @@ impl Table {
         let copies = views.filter_map(|view| view.get(seen.entity.id));
         let newest = copies.max_by_key(|copy| copy.entity.hops);
         newest.filter(|copy| copy.entity.hops > seen.entity.hops).unwrap_or(seen)
+    }
+}
+
+fn note_handoff(left: &mut FxHashMap<EntityId, Seen>, seen: Seen) {
+    let Entity { id, hops, .. } = *seen.entity;
+    if left.get(&id).is_none_or(|last| last.entity.hops < hops) {
+        left.insert(id, seen);
     }
 }

@@ -17,6 +17,7 @@ pub struct News {
     pub put: Vec<Seen>,
     pub gone: Vec<EntityId>,
     pub set_aside: Vec<Seen>,
+    pub uncertain: Vec<EntityId>,
 }
 
 pub struct ReaderLeft;
@@ -35,30 +36,32 @@ impl Updates {
     /// Waits for as long as the reader takes.
     pub async fn tell(
         &self,
-        News { tick, put, gone, set_aside }: News,
+        News { tick, put, gone, set_aside, uncertain }: News,
         stale: &[api::Stale],
         mut reset: bool,
     ) -> Result<(), ReaderLeft> {
         let (mut put, mut aside) = (put.into_iter(), set_aside.into_iter());
-        let mut gone = gone.into_iter();
+        let (mut gone, mut uncertain) = (gone.into_iter(), uncertain.into_iter());
         let take_part = |rest: &mut vec::IntoIter<Seen>| {
             outgoing::entities(&self.world, tick, &api::take_part(rest, Seen::extra_bytes)).entities
         };
         loop {
             let (entities, set_aside) = (take_part(&mut put), take_part(&mut aside));
-            let ids = api::take_part(&mut gone, |_| 0);
-            let more = put.len() + gone.len() + aside.len() > 0;
+            let [ids, doubts] = [&mut gone, &mut uncertain]
+                .map(|rest| Vec::from_iter(api::take_part(rest, |_| 0).into_iter().map(|id| id.0)));
+            let more = put.len() + gone.len() + aside.len() + uncertain.len() > 0;
             let can_resume = !more && stale.is_empty();
             let update = api::Update {
                 tick: tick.0,
                 reset,
                 more,
                 entities,
-                gone: ids.into_iter().map(|id| id.0).collect(),
+                gone: ids,
                 stale: stale.to_vec(),
                 cursor: if can_resume { Cursors::of(&self.world).at(tick) } else { 0 },
                 world: self.world_id.clone(),
                 set_aside,
+                uncertain: doubts,
             };
             self.reader.send(Ok(update)).await.map_err(|_| ReaderLeft)?;
             reset = false;

@@ -12,13 +12,12 @@ use futures_util::{FutureExt, future::BoxFuture};
 use tokio::sync::watch;
 
 use super::{
-    REGIONS_MAX, Watch, beat::Timekeeper, copies::Copies, run::End, updates::Updates, vigil::Vigil,
+    REGIONS_MAX, Watch, beat::Timekeeper, run::End, updates::Updates, vigil::Vigil,
     wide_table::WideTable,
 };
 use crate::{
-    api,
     error::Code,
-    mirror::{PATIENCE, Picture},
+    mirror::{PATIENCE, Patience, Picture},
     work::heavy,
     world_clock::Beat,
 };
@@ -35,6 +34,8 @@ pub struct WideRun<'a> {
     updates: &'a Updates,
     beats: watch::Receiver<Beat>,
     vigil: Vigil,
+    /// The filter's, and their neighbours, whose lists mostly say who owns what is crossing into them.
+    regions: BTreeSet<RegionId>,
     lists: RegionLists,
     /// The regions that have kept the others waiting. None is waited for again until it has answered in time.
     late: BTreeSet<RegionId>,
@@ -54,7 +55,10 @@ impl<'a> WideRun<'a> {
         let last = (now.tick, beats.borrow().schedule.due_us(now.tick));
         let (lists, vigil) =
             (RegionLists::none_of(watch.filter.classes()), Vigil::new(now.unheard));
+        let (world, own) = (watch.all.mirror.world(), &watch.filter.regions);
+        let regions = own.iter().flat_map(|it| world.neighbours(*it)).chain(own).copied().collect();
         Self {
+            regions,
             watch,
             time,
             updates,
@@ -68,16 +72,16 @@ impl<'a> WideRun<'a> {
     }
 
     pub async fn follow(mut self) -> Result<(), End> {
-        let world = self.watch.all.mirror.world().clone();
-        let mut table = WideTable::new(world, self.watch.filter.clone());
+        let tick_hz = self.watch.all.mirror.world().tick_hz();
+        let mut table = WideTable::new(self.watch.filter.clone(), tick_hz);
         let (mut tick, mut told) = (self.last.0, None);
         loop {
             self.ask(tick, told.is_none()).await;
-            let copies = self.copies(tick).await?;
-            let stale = self.stale(&copies);
+            let picture = self.picture(tick).await?;
+            let stale = picture.stale(&self.watch.filter);
             if told.as_ref().is_none_or(|(at, was)| (*at, was) != (tick, &stale)) {
                 let news;
-                (news, table) = heavy(move || (table.news(&copies), table)).await;
+                (news, table) = heavy(move || (table.news(&picture), table)).await;
                 if told.is_none() {
                     self.watch.share.claim(table.len()).map_err(End::Refused)?;
                 }
@@ -110,7 +114,7 @@ impl<'a> WideRun<'a> {
             self.asking_late = Some((tick, source.lists(&late, tick, known, PATIENCE)));
         }
         let prompt =
-            Vec::from_iter(filter.regions.iter().copied().filter(|it| !self.late.contains(it)));
+            Vec::from_iter(self.regions.iter().copied().filter(|it| !self.late.contains(it)));
         let known = mem::replace(&mut self.lists, RegionLists::none_of(filter.classes()));
         // A new gateway has yet to reach its servers.
         let patience = if is_first { 3 * PATIENCE } else { PATIENCE };
@@ -120,11 +124,12 @@ impl<'a> WideRun<'a> {
         self.late.extend(prompt.into_iter().filter(is_late));
     }
 
-    async fn copies(&mut self, tick: Tick) -> Result<Copies, End> {
+    async fn picture(&mut self, tick: Tick) -> Result<Picture, End> {
         let (Watch { all, filter, .. }, beat) = (&*self.watch, self.beats.borrow().clone());
-        let mut lists = self.lists.clone();
-        let crowded = lists.regions.extract_if(.., |_, it| it.lists.is_crowded_for(&lists.classes));
-        let mut whole = Vec::from_iter(crowded.map(|(region, _)| region));
+        let RegionLists { classes, regions } = &self.lists;
+        let is_crowded =
+            |it: &RegionId| regions.get(it).is_some_and(|it| it.lists.is_crowded_for(classes));
+        let mut whole = Vec::from_iter(filter.regions.iter().copied().filter(is_crowded));
         if whole.len() > REGIONS_MAX {
             return Err(End::Refused(Code::Exhausted.because(format!(
                 "{} regions have too many of these to list, and the most is {REGIONS_MAX}: \
@@ -136,27 +141,12 @@ impl<'a> WideRun<'a> {
         if !beat.time.phase.is_running() && unproven.clone().count() <= UNPROVEN_REGIONS_MAX {
             whole.extend(unproven);
         }
-        let picture_of = async |regions: &[RegionId]| {
-            let _followed = Vec::from_iter(regions.iter().map(|it| all.mirror.follow(*it, tick)));
-            Picture::latest(&all.mirror, regions, (tick, &beat.schedule), PATIENCE).await
-        };
-        let mut copies = Copies::judged(lists, picture_of(&whole).await, filter.clone()).await;
-        if !copies.judges.is_empty() {
-            whole.extend(copies.judges.iter().take(REGIONS_MAX));
-            copies.picture = picture_of(&whole).await;
-        }
+        let now = Present { tick, unheard: self.vigil.unheard.clone() };
+        let patience = Patience { schedule: &beat.schedule, load_time: PATIENCE };
+        let picture = Picture::latest(&all.mirror, &whole, &now, patience).await;
+        let picture = picture.listing(&all.mirror, self.lists.clone()).await;
         self.last = (tick, beat.schedule.due_us(tick));
-        Ok(copies)
-    }
-
-    fn stale(&self, copies: &Copies) -> Vec<api::Stale> {
-        let heard = self.watch.filter.regions.iter().map(|it| (it, copies.heard_to(*it)));
-        let stale = heard.filter(|(region, tick)| {
-            *tick != Some(copies.picture.tick()) || self.vigil.unheard.contains(region)
-        });
-        stale
-            .map(|(it, tick)| api::Stale { region: it.0.into(), tick: tick.map(|it| it.0) })
-            .collect()
+        Ok(picture.judged(&all.mirror, filter, patience).await)
     }
 
     /// The tick of the next look. While the clock stands, that is the same again if there is cause to look.

@@ -1,15 +1,15 @@
 //! One exact look at what a [wide watch](super::wide) would show.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use baton_client::{Error, RegionLists};
-use baton_protocol::Tick;
+use baton_protocol::{RegionId, Tick};
 
-use super::{REGIONS_MAX, copies::Copies, wide_table::WideTable};
+use super::REGIONS_MAX;
 use crate::{
     error::Result,
     filter::Filter,
-    mirror::{Mirror, Picture},
+    mirror::{At, Mirror, Picture},
     seen::Seen,
     work::heavy,
 };
@@ -28,37 +28,42 @@ pub fn suits(mirror: &Mirror, filter: &Filter) -> bool {
 /// whole: none has lists yet, too many are crowded, or two entities share an id.
 pub async fn take(
     mirror: &Mirror,
-    wanted: &Filter,
+    filter: &Filter,
     tick: Tick,
     timeout: Duration,
 ) -> Result<Option<Vec<Seen>>> {
-    let (world, mut filter) = (mirror.world().clone(), wanted.clone());
-    // The neighbours say which releases they have accepted.
-    let neighbours = wanted.regions.iter().flat_map(|it| world.neighbours(*it));
-    filter.regions =
-        Vec::from_iter(BTreeSet::from_iter(neighbours.chain(&wanted.regions).copied()));
-    let none = RegionLists::none_of(filter.classes());
-    let mut lists = mirror.source().lists(&filter.regions, tick, none, LISTS_PATIENCE).await;
-    let has_none = lists.regions.is_empty();
-    lists.regions.retain(|_, it| it.tick == tick);
+    let source = mirror.source();
+    let ask = async |regions: &[RegionId], known| {
+        let mut lists = source.lists(regions, tick, known, LISTS_PATIENCE).await;
+        let has_any = !lists.regions.is_empty();
+        lists.regions.retain(|_, it| it.tick == tick);
+        (lists, has_any)
+    };
+    let (mut lists, has_any) = ask(&filter.regions, RegionLists::none_of(filter.classes())).await;
     let late = filter.regions.iter().copied().filter(|it| !lists.regions.contains_key(it));
     let late = Vec::from_iter(late);
-    lists.regions.retain(|_, it| !it.lists.is_crowded_for(&lists.classes));
-    let mut whole = filter.regions.clone();
-    whole.retain(|it| !lists.regions.contains_key(it));
-    if late.len() > REGIONS_MAX && !has_none {
+    if late.len() > REGIONS_MAX && has_any {
         return Err(Error::TimedOut(late).into());
-    } else if whole.len() > REGIONS_MAX {
+    }
+    let mut picture = Picture::new(tick, tick, []).listing(mirror, lists.clone()).await;
+    let whole =
+        Vec::from_iter(filter.regions.iter().copied().filter(|it| !picture.is_current(*it)));
+    if whole.len() > REGIONS_MAX {
         return Ok(None);
     }
-    let picture = Picture::of_past(mirror, &whole, tick, timeout).await?;
-    let mut copies = Copies::judged(lists, picture, filter.clone()).await;
-    if !copies.judges.is_empty() {
-        whole.extend(&copies.judges);
-        copies.picture = Picture::of_past(mirror, &whole, tick, timeout).await?;
+    picture = picture.and(Picture::of_past(mirror, &whole, tick, timeout).await?);
+    // A neighbour's lists mostly say who owns what is crossing into it, and cost less than its entities.
+    let mut neighbours = picture.judges_wanted(filter);
+    neighbours.retain(|it| !filter.reads(*it));
+    if !neighbours.is_empty() {
+        (lists, _) = ask(&neighbours, lists).await;
+        picture = picture.listing(mirror, lists).await;
     }
-    let mut news = heavy(move || WideTable::new(world, filter).news(&copies)).await;
-    news.put.retain(|it| wanted.reads(it.region));
-    news.put.sort_unstable_by_key(|it| (it.region, it.entity.id));
-    Ok(news.set_aside.is_empty().then_some(news.put))
+    let (picture, filter) =
+        (picture.decided(mirror, filter, At::Past(tick), timeout).await?, filter.clone());
+    let mut all = heavy(move || picture.notable(&filter)).await;
+    let is_forged = all.iter().any(|it| it.is_set_aside)
+        || all.windows(2).any(|pair| pair[0].entity.id == pair[1].entity.id);
+    all.sort_by_key(|it| it.region);
+    Ok((!is_forged).then_some(all))
 }

@@ -15,7 +15,7 @@ fn the_density_of_live_regions_counts_everyone_once_under_their_owner() {
     let world = &history.fixture.world;
     let (filter, mut crossing) = (Filter::new(world, None).unwrap(), 0);
     watch(&history, &filter, 0, dice, |picture, _| {
-        if !picture.stale(&filter.regions, &[]).is_empty() {
+        if !picture.behind(&filter.regions).is_empty() {
             return;
         }
         // Each cell is a region.
@@ -136,16 +136,27 @@ fn one_that_has_passed_through_a_region_that_the_grid_lacks_counts_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue G2021")]
 fn one_that_has_passed_through_a_region_whose_squares_are_lacking_counts_once() {
-    let total = |world: &World, ledgers: &[&Ledger], _| {
+    let total = |world: &World, ledgers: &[&Ledger], picture: Picture| {
         let count = |it: &Ledger| Arc::new(RegionCounts::count(world, &it.mirror, &it.verdicts));
         let counts =
             RegionCounts(ledgers.iter().map(|it| (it.mirror.region(), count(it))).collect());
-        let owned = world.region_ids().filter_map(|it| counts.owned_by(world, it));
-        owned.flat_map(|(_, squares)| squares).flatten().sum::<u32>() as usize
+        let (filter, owned) = (Filter::all(world), OwnedSquares::of_each(world, &counts));
+        let grid = Grid::of_squares(filter.area, 1_024_000);
+        let density = Density::new(world, &filter, grid, &Default::default());
+        let density = density.filled(filter.kinds, grid, (picture.tick(), &owned));
+        let density = serde_json::to_value(density).unwrap();
+        let [sure, uncertain] =
+            ["counts", "uncertain"].map(|key| density[key][0].as_u64().unwrap_or(0) as usize);
+        // The picture has ids, and so knows which of those that are uncertain have come out again.
+        let is_uncertain = |it: &&Frozen| !counts.0.contains_key(&it.to);
+        let frozen = ledgers.iter().flat_map(|it| it.mirror.frozen());
+        assert_eq!(uncertain, frozen.filter(is_uncertain).count());
+        let is_pictured = |it: &Seen| counts.0.contains_key(&it.crossing_to.unwrap());
+        let at_its_border = picture.travellers(&filter).filter(|it| !is_pictured(it));
+        sure + at_its_border.count()
     };
-    count_without_each_region(total, "known issue G2021");
+    count_without_each_region(total, "miscounted");
 }
 
 #[test]

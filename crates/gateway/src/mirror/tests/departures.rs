@@ -202,6 +202,30 @@ fn one_whose_trail_ends_in_a_region_that_joined_late_is_kept_as_it_left_and_not_
 }
 
 #[test]
+fn a_watch_says_which_it_keeps_only_in_case() {
+    let story = Story::new().drive(5, HOME, THIRD).drive(10, THIRD, UNHEARD);
+    let story = Story { home_stalls: 3..25, third_joins: 20, ..story };
+    let regions = [HOME, UNHEARD, THIRD];
+    let mut table = Table::new(&story.history.fixture.world, story.filter(&regions));
+    let mut stage = Stage::default();
+    for tick in 1..=END {
+        let picture = stage.advance(tick, regions.map(|it| story.deliver(it, tick)).into());
+        let expected = Vec::from_iter((tick >= 25).then_some(TRUCK));
+        assert_eq!(table.news(&picture).uncertain, expected, "at tick {tick}");
+    }
+}
+
+#[test]
+fn a_region_that_has_loaded_late_raises_a_doubt_only_about_its_neighbours() {
+    let history = play_in(Fixture::grid(3, 1, 1), &mut Dice::seed_from_u64(0));
+    let world = &history.fixture.world;
+    let mut mirror = baton_client::Mirror::new(world, history.genesis(HOME));
+    mirror.apply(&history.blocks[0][0]).unwrap();
+    let departures = crate::mirror::departures::Departures::new(world, &mirror, Vec::new());
+    assert_eq!([1, 2].map(|to| departures.has_all(RegionId(to), Tick(0))), [false, true]);
+}
+
+#[test]
 fn one_that_left_for_a_region_with_no_view_before_the_watch_began_is_not_gone() {
     let story = Story { home_stalls: 3..25, ..Story::new().drive(5, HOME, THIRD) };
     let mut table = Table::new(&story.history.fixture.world, story.filter(&[HOME, THIRD]));

@@ -20,13 +20,13 @@ use crate::{
 };
 
 const TICK_MS: u64 = 50;
-const TIMEOUT: Duration = Duration::from_secs(10);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
 /// Nothing goes wrong after this, and by then the clock has stopped for good.
 const CALM_MS: u64 = 20_000;
 const WATCHERS: u64 = 6;
 
 /// The world as a gateway's client shows it.
-struct Outside {
+pub struct Outside {
     history: Arc<History>,
     blocks: Arc<Playback>,
     schedule: Arc<Schedule>,
@@ -36,7 +36,7 @@ struct Outside {
 }
 
 impl Outside {
-    fn new(history: &Arc<History>, mut dice: Dice) -> Arc<Self> {
+    pub fn new(history: &Arc<History>, mut dice: Dice) -> Arc<Self> {
         let mut stall = || {
             let longest_ms = [300, 1_500, 5_000][dice.random_range(0..3)];
             let from_ms = dice.random_range(0..CALM_MS - 5_000);
@@ -153,7 +153,8 @@ async fn watcher(
     let (mut table, mut resume, mut tried) = (Owners::new(), None, Tried::default());
     let (every_ticks, dawdles) = ([1, 1, 7, 40][dice.random_range(0..4)], dice.random_bool(0.5));
     let (began, mut filter) = (Instant::now(), Filter::new(&history.fixture.world, None).unwrap());
-    if !history.lists[0][0].lists.classes.is_empty() {
+    let is_wide = !history.lists[0][0].lists.classes.is_empty();
+    if is_wide {
         filter.kinds = Kinds::from_iter([Kind::Aircraft]);
     }
     sleep(Duration::from_millis(dice.random_range(0..8_000))).await;
@@ -169,7 +170,12 @@ async fn watcher(
             if update.reset {
                 tried.resets += u32::from(!std::mem::take(&mut table).is_empty());
             }
-            assert_eq!(update.gone, [0; 0], "{at}: nobody leaves the world");
+            for id in update.gone.iter().copied().map(EntityId) {
+                let (owner, _) = history.owners[tick.0 as usize][&id];
+                let is_named = update.stale.iter().any(|it| it.region == u32::from(owner.0));
+                assert!(is_wide && is_named, "{at}: nobody leaves the world");
+                table.remove(&id);
+            }
             let owner = |it: &api::Entity| (EntityId(it.id), (RegionId(it.region as u16), it.hops));
             table.extend(update.entities.iter().map(owner));
             assert!(update.set_aside.is_empty() && !update.more, "{at}");
@@ -213,17 +219,26 @@ pub async fn simulate(seed: u64, kind: Kind, each: usize) -> Vec<Tried> {
     tried
 }
 
+/// Those of `WATCH_SEEDS`, or else so many.
+pub fn seeds(usual: u64) -> Range<u64> {
+    let Ok(given) = std::env::var("WATCH_SEEDS") else { return 0..usual };
+    let (first, end) = given.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+pub fn in_made_up_time<T>(work: impl Future<Output = T>) -> T {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).max_blocking_threads(1);
+    runtime.build().unwrap().block_on(work)
+}
+
 #[test]
 fn watchers_have_the_true_owners_whenever_nothing_is_stale_and_catch_up_in_the_end() {
-    let given = std::env::var("WATCH_SEEDS").unwrap_or_else(|_| "0..24".into());
-    let (first, end) = given.split_once("..").unwrap();
     let mut all = Vec::new();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.enable_time().start_paused(true).max_blocking_threads(1);
+    for seed in seeds(24) {
         // With so many, sheets keep only their last two seconds, and slow readers need copies of the past.
         let each = [EACH, 300][seed as usize % 4 / 3];
-        all.extend(runtime.build().unwrap().block_on(simulate(seed, Kind::Vehicle, each)));
+        all.extend(in_made_up_time(simulate(seed, Kind::Vehicle, each)));
     }
     let sum = |count: fn(&Tried) -> u32| all.iter().map(count).sum::<u32>();
     let counts =

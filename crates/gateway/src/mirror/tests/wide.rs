@@ -2,18 +2,21 @@
 
 use baton_client::RegionLists;
 
-use super::{simulation::simulate, *};
-use crate::watch::{Copies, WideTable};
+use super::{simulation::*, *};
+use crate::{mirror::lists::Lists, watch::WideTable};
+
+fn of_lists(world: &World, tick: Tick, lists: RegionLists) -> Picture {
+    Picture::new(tick, tick, []).with_lists(Lists::new(world, lists))
+}
 
 #[test]
-fn wide_watchers_have_the_true_owners_whenever_nothing_is_stale_and_lose_nobody_meanwhile() {
+fn wide_watchers_have_the_true_owners_whenever_nothing_is_stale_and_lack_only_those_in_stale_regions()
+ {
     let mut all = Vec::new();
     for seed in 0..12 {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.enable_time().start_paused(true).max_blocking_threads(1);
         // With so many, the releases that are open make some regions crowded.
         let each = [EACH, LIST_MEMBERS_MAX - 10][seed as usize % 6 / 5];
-        all.extend(runtime.build().unwrap().block_on(simulate(seed, Kind::Aircraft, each)));
+        all.extend(in_made_up_time(simulate(seed, Kind::Aircraft, each)));
     }
     assert!(all.iter().any(|it| it.exact > 10) && all.iter().any(|it| it.stale > 3));
 }
@@ -45,20 +48,22 @@ fn one_that_is_retired_as_it_arrives_is_gone_at_once_and_one_that_is_refused_is_
                 }
             }
         }
-        let unjudged =
-            |lists| Copies { lists, picture: Picture::new(tick, tick, []), judges: [].into() };
         // With the live copies, only a refusal needs a judge.
-        for judge in unjudged(whole).doubts(&filter) {
+        for judge in of_lists(world, tick, whole).judges_wanted(&filter) {
             let mut events = history.blocks[judge.index()][..=at].iter().flat_map(|it| it.events());
             assert!(events.any(|(_, it)| matches!(it, Event::Refused { .. })), "at tick {tick}");
             refusals += 1;
         }
-        let mut copies = unjudged(lists);
-        copies.judges = copies.doubts(&filter);
-        assert!(copies.judges.iter().all(|it| copies.heard_to(*it).is_none()), "it must be stale");
-        let views = copies.judges.iter().map(|it| View::new(sheets[it.index()].clone(), tick));
-        copies.picture = Picture::new(tick, tick, views.flatten());
-        let news = WideTable::new(world.clone(), filter.clone()).news(&copies);
+        let picture = of_lists(world, tick, lists);
+        let judges = picture.judges_wanted(&filter);
+        let stale = picture.stale(&filter).into_iter().map(|it| RegionId(it.region as u16));
+        assert_eq!(Vec::from_iter(stale), judges, "each must be stale");
+        let views = judges.iter().filter_map(|it| View::new(sheets[it.index()].clone(), tick));
+        let picture = picture.with(views);
+        assert_eq!(picture.stale(&filter), [], "at tick {tick}");
+        let mut news = WideTable::new(filter.clone(), 20).news(&picture);
+        // A judge's view has the live copies that its lists were made to lack.
+        news.put.retain(|it| it.crossing_to.is_some());
         assert_eq!(owners(&news.put), truth, "at tick {tick}");
         kept += truth.len();
     }
@@ -67,6 +72,7 @@ fn one_that_is_retired_as_it_arrives_is_gone_at_once_and_one_that_is_refused_is_
 
 /// A row of ten regions, and one aircraft.
 struct Row {
+    world: Arc<World>,
     table: WideTable,
     lists: RegionLists,
 }
@@ -74,8 +80,12 @@ struct Row {
 impl Row {
     fn new() -> Self {
         let world = Fixture::grid(10, 1, 1).world;
-        let table = WideTable::new(world.clone(), Filter::all(&world));
-        Self { table, lists: RegionLists::none_of(ClassChoice::all()) }
+        let table = WideTable::new(Filter::all(&world), world.tick_hz());
+        Self { world, table, lists: RegionLists::none_of(ClassChoice::all()) }
+    }
+
+    fn picture(&self, tick: Tick) -> Picture {
+        of_lists(&self.world, tick, self.lists.clone())
     }
 
     /// All but the stale region get to the tick, with these copies: each a region, its hops and how it is held.
@@ -100,13 +110,13 @@ impl Row {
                     })]),
                 )
             });
-            let lists = ClassLists { classes: own.collect(), ..Default::default() };
+            // Each region has judged the first release of the one before.
+            let arrivals = region.checked_sub(1).map(|it| (RegionId(it), 1)).into_iter().collect();
+            let lists = ClassLists { classes: own.collect(), arrivals };
             let lists = TickLists { tick, names: Hash::ZERO, lists };
             self.lists.regions.insert(RegionId(region), lists.into());
         }
-        let picture = Picture::new(tick, tick, []);
-        let (lists, judges) = (self.lists.clone(), Default::default());
-        let news = self.table.news(&Copies { lists, picture, judges });
+        let news = self.table.news(&self.picture(tick));
         let regions = |all: Vec<Seen>| all.iter().map(|it| it.region.0).collect();
         (regions(news.put), news.gone.len(), regions(news.set_aside))
     }
@@ -116,22 +126,32 @@ const LIVE: HeldAs = HeldAs::Live;
 const RELEASED: HeldAs = HeldAs::Released { to: RegionId(1), tick: Tick(1), number: 0 };
 
 #[test]
-fn one_that_vanishes_is_kept_only_while_it_could_be_in_a_stale_region() {
-    for (stale, gone) in [(None, 1), (Some(9), 1), (Some(2), 0)] {
+fn one_that_leaves_the_lists_is_gone_whichever_region_is_stale() {
+    for stale in [None, Some(9), Some(2)] {
         let mut row = Row::new();
         assert_eq!(row.at(4, None, &[(0, 0, LIVE)]), (vec![0], 0, vec![]));
         assert_eq!(row.at(8, None, &[(0, 0, LIVE)]), (vec![], 0, vec![]));
-        assert_eq!(row.at(12, stale, &[]), (vec![], gone, vec![]));
-        assert_eq!(row.at(16, None, &[]), (vec![], 1 - gone, vec![]));
+        assert_eq!(row.at(12, stale, &[]), (vec![], 1, vec![]));
+        assert_eq!(row.at(16, None, &[]), (vec![], 0, vec![]));
     }
 }
 
 #[test]
-fn an_open_release_does_not_bring_back_one_that_has_arrived_and_been_retired() {
+fn an_open_release_of_one_that_has_arrived_and_been_retired_wants_its_judge() {
     let mut row = Row::new();
+    let filter = Filter::all(&row.world);
     assert_eq!(row.at(4, None, &[(0, 0, RELEASED), (1, 1, LIVE)]), (vec![1], 0, vec![]));
-    assert_eq!(row.at(8, None, &[(0, 0, RELEASED)]), (vec![], 1, vec![]));
-    assert_eq!(row.at(12, None, &[(0, 0, RELEASED)]), (vec![], 0, vec![]));
+    assert_eq!(row.picture(Tick(4)).stale(&filter), []);
+    row.at(8, None, &[(0, 0, RELEASED)]);
+    assert_eq!(row.picture(Tick(8)).judges_wanted(&filter), [RegionId(1)]);
+    assert_eq!(row.picture(Tick(8)).stale(&filter), [api::Stale { region: 1, tick: Some(8) }]);
+}
+
+#[test]
+fn a_stale_regions_copy_gives_way_to_a_later_one() {
+    let mut row = Row::new();
+    assert_eq!(row.at(4, None, &[(0, 0, LIVE)]), (vec![0], 0, vec![]));
+    assert_eq!(row.at(8, Some(0), &[(1, 1, LIVE)]), (vec![1], 0, vec![]));
 }
 
 #[test]

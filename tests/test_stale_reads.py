@@ -1,0 +1,94 @@
+"""A read that cannot be true names the region that it lacks."""
+
+import json
+import time
+from xml.etree import ElementTree
+
+from conftest import PATIENCE_S, eventually
+from test_density import busy_world
+
+
+def servers_of(world, gateway, region):
+    group = gateway.json("/v1/world")["regions"][region]["group"]
+    return [world.servers[member["server"]] for member in group]
+
+
+def is_live(grid):
+    return any(it["live"] for it in grid["regions"])
+
+
+def test_reads_of_one_region_leave_out_those_whom_its_neighbour_owns(make_world, tmp_path):
+    gateway, ticks = busy_world(make_world, tmp_path, "2x1").gateway(), set()
+
+    def owned_at(tick):
+        return {it["id"] for it in gateway.json(f"/v1/snapshot?region=0&tick={tick}")["entities"]}
+
+    def has_seen_enough():
+        count = gateway.json("/v1/counts?region=0&allow_stale=true")
+        assert count["stale"] or count["total"] == len(owned_at(count["tick"]))
+        feed = gateway.json("/v1/entities.geojson?region=0")
+        assert feed["stale"] or {it["id"] for it in feed["features"]} == owned_at(feed["tick"])
+        if not count["stale"] and not feed["stale"]:
+            ticks.add(count["tick"])
+        return len(ticks) >= 20
+
+    eventually(has_seen_enough, "answers that name no region")
+
+
+def test_a_gateway_that_hears_no_server_in_a_pause_has_no_live_density_and_soon_none(make_world):
+    world = make_world()
+    gateway = world.gateway()
+    world.run("clock", "pause", "--timeout", PATIENCE_S)
+    with gateway.open("/v1/watch"):
+        eventually(lambda: is_live(gateway.json("/v1/density")), "a live density")
+        eventually(lambda: not gateway.json("/v1/density?max_age_s=60")["loading"], "a census")
+        for server in world.servers.values():
+            server.kill()
+        assert not is_live(gateway.json("/v1/density"))
+        # Counts may be a minute old.
+        time.sleep(60)
+        eventually(lambda: not gateway.json("/v1/density")["regions"], "the counts to grow old")
+
+
+def test_a_halted_region_in_the_mirror_does_not_keep_the_density_from_a_pause(make_world):
+    world = make_world("--grid", "2x1", "--servers", 8)
+    gateway = world.gateway()
+    with gateway.open("/v1/watch"):
+        eventually(lambda: is_live(gateway.json("/v1/density")), "a live density")
+        for server in servers_of(world, gateway, 1)[:2]:
+            server.kill()
+        eventually(lambda: gateway.json("/v1/entities.geojson")["stale"], "the halt")
+        gateway.spawn("fire", 500, 500)
+        world.run("clock", "pause", "--timeout", PATIENCE_S)
+
+        def has_the_fire():
+            grid = gateway.json("/v1/density")
+            return sum(grid["fire"]) == 1 and grid
+
+        assert eventually(has_the_fire, "the sound region's fire")["loading"] == [1]
+
+
+def test_cursor_on_target_marks_the_outlines_of_a_region_that_it_cannot_hear(make_world):
+    world = make_world("--grid", "2x1", "--servers", 8)
+    gateway = world.gateway()
+    east = gateway.json("/v1/regions.geojson")["features"][1]["geometry"]
+    gateway.json("/v1/shapes?name=Fire&class=perimeter", east)
+
+    def told():
+        with gateway.open("/v1/cot?region=1") as text:
+            document = ElementTree.parse(text).getroot()
+        remarks = [it.findtext("detail/remarks") for it in document if it.get("type") == "u-d-f"]
+        return document.get("stale"), ["STALE" in it for it in remarks]
+
+    eventually(lambda: told() == (None, [False]), "the outline")
+    for server in servers_of(world, gateway, 0):
+        server.kill()
+    eventually(lambda: told() == ("0", [True]), "the outline to be marked")
+
+
+def test_a_watch_that_is_resumed_by_a_plain_tick_begins_with_a_snapshot(gateway):
+    """That tick's update may have had a stale region, and only a cursor says that it had none."""
+    with gateway.open("/v1/watch") as lines:
+        last = next(it for it in map(json.loads, lines) if it["cursor"])
+    with gateway.open(f"/v1/watch?resume={last['tick']}&world={last['world']}") as lines:
+        assert json.loads(lines.readline())["reset"]
