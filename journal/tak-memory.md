@@ -19,7 +19,7 @@ B1001 asked that a late move stay late after a restart, and B800 that no move be
 | Keep only stamps and digests. | If the server repeats an overtaken report, the next bridge has nothing to show, and the thing would go after five minutes. |
 | An embedded database. | The file is one map, read once. A log with checksums can also be copied to a branch while its bridge runs. |
 | The user's state folder, and not the world's. | It would follow branches unasked, but services and containers often have none, and `baton inject` keeps its journal in the world's folder. |
-| Stop reporting while the disk fails. | A lost fire is worse than a deleted one that comes back with the tag. |
+| Stop reporting while the disk fails. | A lost fire is worse than a deleted one that comes back with the tag. That was wrong, since going on lost fires too: see [B3152](bugs/B3152-the-bridge-reported-what-it-could-not-save.md). |
 | One pool of things. | A feed of other places' positions would push the deletions out. They have a pool of their own. |
 | For the upgrade, ask for each tombstone as format 10 did. | It keeps the waiting that was to go, and its question was a removal from tick 0, which is now too old. A new memory reads the tombstones from each region's newest checkpoint instead, which can be a minute old. |
 

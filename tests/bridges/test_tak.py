@@ -1,11 +1,15 @@
 """`baton bridge tak`, with taky for the server and its certificates, and pytak for a phone."""
 
 import asyncio
+import itertools
 import re
+import resource
 import socket
+import ssl
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from configparser import ConfigParser
 from datetime import UTC, datetime, timedelta
 from xml.etree import ElementTree
@@ -51,10 +55,12 @@ class Taky:
         self.process.kill()
         self.process.wait(PATIENCE_S)
 
-    def bridge(self, world, *more, name="server.test", authority=None, agency="agency-1"):
+    def bridge(self, world, *more, name="server.test", authority=None, agency="agency-1", under=()):
         tls = ["--tls-cert", self.folder / "bridge.crt", "--tls-key", self.folder / "bridge.key"]
         tls += ["--tls-ca", authority or self.authority[0], "--tls-name", name]
-        return Bridge(world, "tak", f"127.0.0.1:{self.port}", *tls, *more, agency=agency)
+        return Bridge(
+            world, "tak", f"127.0.0.1:{self.port}", *tls, *more, agency=agency, under=under
+        )
 
 
 class Phone:
@@ -268,6 +274,106 @@ def test_markers_outlast_a_restart_as_unconfirmed_though_the_server_repeats_noth
     world.run("clock", "resume")
     assert entity(gateway, "tak/shown", is_unconfirmed)["id"] == shown
     entity(gateway, "tak/waiting", is_unconfirmed)
+
+
+def test_a_move_in_a_pause_outlasts_a_kill_though_the_server_repeats_nothing(
+    make_world, taky, loop
+):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    phone.send(position("fire"))
+    fire = entity(gateway, "tak/fire")["id"]
+    world.run("clock", "pause")
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+    moved = position("fire")
+    moved.find("point").set("hae", "500")
+    phone.send(moved, position("last"))
+    memory = world.folder / "bridges/agency-1/tak.memory"
+    eventually(lambda: b"tak/last" in memory.read_bytes(), "the memory")
+    bridge.kill()
+    taky.kill()
+    taky.start()
+    taky.bridge(world, "--only", "in")
+    world.run("clock", "resume")
+    assert entity(gateway, "tak/fire", lambda it: it["altitude_m"] == 500)["id"] == fire
+
+
+def test_what_cannot_be_saved_waits_and_all_is_unconfirmed_meanwhile(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    deaf_to_the_limit = ["sh", "-c", "trap '' XFSZ; exec \"$@\"", "sh"]
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in", under=deaf_to_the_limit)
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    phone.send(position("old"), position("old", stale=700))
+    entity(gateway, "tak/old", lambda it: not it.get("tags"))
+    eventually(lambda: heard(bridge) >= 2, "both events")
+    room = resource.prlimit(bridge.child.pid, resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
+    phone.send(position("new"), deletion("old"))
+
+    def has_noticed():
+        shown = by_key(gateway)
+        assert shown.keys() == {"tak/old"}, "the world has what the next bridge would undo"
+        return is_unconfirmed(shown["tak/old"])
+
+    eventually(has_noticed, "the tag")
+    resource.prlimit(bridge.child.pid, resource.RLIMIT_FSIZE, room)
+    eventually(lambda: by_key(gateway).keys() == {"tak/new"}, "the events that waited")
+
+
+def test_tags_that_are_given_while_the_bridge_adds_its_own_are_kept(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway, bridge = world.gateway(agency="agency-1"), taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    phone.send(*(position(f"fire-{n}") for n in range(400)))
+    eventually(lambda: len(by_key(gateway)) == 400, "the fires")
+    ids = [it["id"] for it in by_key(gateway).values()]
+    # Some fire is tagged in every tick, until well after the bridge has dialled again.
+    taky.kill()
+    taky.start()
+    with ThreadPoolExecutor(32) as pool:
+        orders = []
+        for each in ids:
+            label = {"id": each, "tags": ["checked"]}
+            orders.append(pool.submit(gateway.json, "/v1/command", {"label": label}))
+            time.sleep(0.02)
+        for order in orders:
+            order.result(PATIENCE_S)
+
+    def all_are_checked():
+        return all("checked" in it.get("tags", []) for it in by_key(gateway).values())
+
+    eventually(all_are_checked, "every confirmed tag")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B3151")
+def test_a_tag_is_never_missing_while_the_bridge_adds_its_own(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway = world.gateway(agency="agency-1")
+    taky.bridge(world, "--only", "in")
+    phone.send(position("fire", "a-h-X-i-f"))
+    fire, deadline = entity(gateway, "tak/fire")["id"], time.monotonic() + 3 * PATIENCE_S
+    for turn in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count()):
+        # Every other event is out of order, so the bridge keeps giving and taking its tag.
+        event = position("fire", "a-h-X-i-f", stale=600 + turn)
+        event.set("time", (datetime.now(UTC) - timedelta(seconds=turn % 2 * 30)).isoformat())
+        phone.send(event)
+        gateway.send(label={"id": fire, "tags": [f"turn-{turn}"]})
+        time.sleep(0.1)
+        assert f"turn-{turn}" in by_key(gateway)["tak/fire"].get("tags", [])
+
+
+def test_a_marker_is_unconfirmed_on_a_new_link_whose_server_says_nothing(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    phone.send(position("fire"), position("fire", stale=700))
+    entity(gateway, "tak/fire", lambda it: not it.get("tags"))
+    taky.kill()
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(taky.folder / "server.crt", taky.folder / "server.key")
+    with socket.create_server(("127.0.0.1", taky.port)) as listener:
+        listener.settimeout(PATIENCE_S)
+        with tls.wrap_socket(listener.accept()[0], server_side=True):
+            entity(gateway, "tak/fire", is_unconfirmed)
 
 
 def test_a_deletion_in_a_pause_outlasts_a_kill(make_world, taky, loop):

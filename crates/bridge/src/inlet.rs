@@ -1,22 +1,17 @@
 //! Reports what a bridge hears, once a tick at most, and only while the clock runs.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     mem,
     ops::Range,
     pin::pin,
-    sync::{
-        Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
 use baton_client::{Client, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
-use baton_protocol::{
-    Action, COMMANDS_LIFETIME_TICKS, EntityId, EntityKey, LabelChange, Order, Tags,
-};
+use baton_protocol::{COMMANDS_LIFETIME_TICKS, EntityKey, RegionId, Tick};
 use tokio::{
     task::block_in_place,
     time::{sleep, timeout},
@@ -28,7 +23,9 @@ use crate::{
     metrics::Metrics,
     stalls::{STALL, Stalls, Wait},
     stopwatch::{Stopwatch, run_between},
+    tagging::{Retag, send_tags},
     tracks::Tracks,
+    unconfirmed::Told,
 };
 
 const GLANCE: Duration = Duration::from_millis(50);
@@ -51,7 +48,6 @@ pub struct Inlet {
     stalls: Mutex<Stalls>,
     /// DIS needs none, since nothing repeats its packets.
     memory: Option<tokio::sync::Mutex<Memory>>,
-    is_disk_failing: AtomicBool,
 }
 
 impl Inlet {
@@ -77,7 +73,6 @@ impl Inlet {
             stopwatch: Mutex::new(Stopwatch::stopped()),
             stalls: Mutex::new(Stalls::new(Instant::now())),
             memory: memory.map(Into::into),
-            is_disk_failing: false.into(),
         });
         if inlet.memory.is_some() {
             tokio::spawn(inlet.clone().keep_saving());
@@ -221,13 +216,12 @@ impl Inlet {
     async fn keep_saving(self: Arc<Self>) {
         loop {
             let is_saved = self.save().await;
-            self.is_disk_failing.store(!is_saved, Ordering::Relaxed);
+            lock(&self.tracks).note_saving(is_saved);
             sleep(if is_saved { GLANCE } else { RETRY_REJECTED }).await;
         }
     }
 
-    /// Syncs all that has been heard. If the disk fails, the bridge goes on without it: a lost fire
-    /// is worse than one that the next bridge shows as unconfirmed.
+    /// Syncs all that has been heard.
     async fn save(&self) -> bool {
         let Some(memory) = &self.memory else { return true };
         let mut memory = memory.lock().await;
@@ -255,13 +249,19 @@ impl Inlet {
             let began = Instant::now();
             let Ok(present) = ours.present().await else { continue };
             rest = (RESTS_PER_SEARCH * began.elapsed()).clamp(RETRY, 30 * RETRY);
-            for entity in present.entities.iter().map(|seen| &seen.entity) {
-                if let Some(key) =
-                    entity.extras.key.as_ref().filter(|it| it.starts_with(&self.prefix))
-                    && let Some(tags) = lock(&self.tracks).retag(key, &entity.extras.label.tags)
+            let mut due = BTreeMap::<_, Vec<_>>::new();
+            for seen in present.entities.iter().filter(|it| !present.is_behind(it.region, it.tick))
+            {
+                let (id, extras) = (seen.entity.id, &seen.entity.extras);
+                if let Some(key) = extras.key.clone().filter(|it| it.starts_with(&self.prefix))
+                    && let Some(wanted) = lock(&self.tracks).retag(&key, &extras.label.tags)
                 {
-                    tokio::spawn(self.clone().tag(key.clone(), entity.id, tags));
+                    let retag = Retag { key, id, read: extras.label.tags.clone(), wanted };
+                    due.entry((seen.region, seen.tick)).or_default().push(retag);
                 }
+            }
+            for (read_at, retags) in due {
+                tokio::spawn(self.clone().tag(read_at, retags));
             }
         }
     }
@@ -271,23 +271,27 @@ impl Inlet {
         lock(&self.tracks).check_tags_again();
     }
 
-    async fn tag(self: Arc<Self>, key: EntityKey, id: EntityId, tags: Tags) {
-        let change = LabelChange { tags: Some(tags), ..LabelChange::default() };
-        let answer = match self.client.send(Order::Entity(id, Action::Label(change.into()))) {
-            Ok((_, reply)) => reply.await.ok().filter(|answer| answer.result.is_ok()),
-            Err(_) => None,
-        };
-        match &answer {
-            // The next search must see this change.
-            Some(answer) => self.client.note_answer(answer.tick),
-            None => sleep(RETRY_REJECTED).await,
-        }
-        lock(&self.tracks).on_retagged(&key, answer.is_some());
+    async fn tag(self: Arc<Self>, read_at: (RegionId, Tick), retags: Vec<Retag>) {
+        let mut failed = Vec::new();
+        send_tags(&self.client, read_at, retags, self.gateway.timeout(), |key, told| match told {
+            Told::Failed => failed.push(key),
+            told => lock(&self.tracks).on_retagged(&key, told),
+        })
+        .await;
+        sleep(RETRY_REJECTED).await;
+        failed.iter().for_each(|key| lock(&self.tracks).on_retagged(key, Told::Failed));
     }
 
     async fn report(self: Arc<Self>, rows: Vec<KeyRow>) {
-        if !self.is_disk_failing.load(Ordering::Relaxed) {
-            self.save().await;
+        // The next bridge would undo what the world has and the memory lacks.
+        let is_disk_failing = lock(&self.tracks).is_disk_failing();
+        if is_disk_failing || !self.save().await {
+            let retry_at = self.now() + RETRY;
+            for row in &rows {
+                self.metrics.count_report(Some("the memory cannot be saved"));
+                lock(&self.tracks).on_failed(row, retry_at);
+            }
+            return;
         }
         let reply = self.client.report(rows.clone(), 0, self.gateway.timeout());
         let failures: HashMap<_, _> = match reply.await {
@@ -314,17 +318,22 @@ impl Inlet {
             if self.now() >= ADOPTION_DELAY
                 && let Ok(present) = ours.present().await
             {
-                let keys = present.entities.iter().filter_map(|it| it.entity.extras.key.clone());
-                for key in keys.filter(|key| key.starts_with(&self.prefix)) {
-                    lock(&self.tracks).adopt(key, grace);
+                for extras in present.entities.iter().map(|it| &it.entity.extras) {
+                    if let Some(key) = extras.key.clone().filter(|it| it.starts_with(&self.prefix))
+                    {
+                        lock(&self.tracks).adopt(key, grace, extras.fix.map(|it| it.tick));
+                    }
                 }
                 let (now_us, now) = (self.unix_us(Instant::now()), self.now());
+                let schedule = self.client.schedule();
+                // A report from before a stop may be dated beyond it, so no tick dates what came in one.
+                let tick_at = |us| schedule.phase_at(us).is_running().then(|| schedule.tick_at(us));
                 let mut tracks = lock(&self.tracks);
                 if present.stale.is_empty() {
                     tracks.finish_adopting();
-                    return tracks.recall(now_us, now);
+                    return tracks.recall(now_us, now, tick_at);
                 }
-                tracks.recall(now_us, now);
+                tracks.recall(now_us, now, tick_at);
             }
         }
     }

@@ -15,6 +15,7 @@ mod metrics;
 mod order;
 mod stalls;
 mod stopwatch;
+mod tagging;
 pub mod tak;
 mod tracks;
 mod unconfirmed;

@@ -90,9 +90,10 @@ impl Order {
         outcome
     }
 
-    /// The things that are still in the world by their last events, each standing where that put it.
-    pub fn recall_all(&self, now_us: i64) -> impl Iterator<Item = (&EntityKey, Sighting)> {
-        self.tak.iter().filter_map(move |(key, events)| Some((key, events.recall(now_us)?)))
+    /// The things that are still in the world by their last events, each standing where that put it, and
+    /// when that came.
+    pub fn recall_all(&self, now_us: i64) -> impl Iterator<Item = (&EntityKey, Sighting, i64)> {
+        self.tak.iter().filter_map(move |(key, it)| Some((key, it.recall(now_us)?, it.came_us()?)))
     }
 
     pub fn tak_things(&self) -> usize {

@@ -24,7 +24,7 @@ use crate::{
     Act, Dropped, Sighting, Stamp,
     memory::Record,
     order::{Arrival, Lateness, Order},
-    unconfirmed::Doubt,
+    unconfirmed::{Doubt, Told},
 };
 
 const TRACKS_MAX: usize = 100_000;
@@ -41,6 +41,8 @@ pub struct Tracks {
     all: HashMap<EntityKey, Track>,
     /// Until then, a key with no track may have an entity that an earlier bridge left.
     has_adopted_all: bool,
+    /// Nothing is reported meanwhile, so every thing is in doubt.
+    is_disk_failing: bool,
     /// That of the last beat.
     speed: f64,
     /// Until then, newer packets than the one just heard may be unread, so its thing does not expire.
@@ -81,6 +83,7 @@ impl Tracks {
             all: HashMap::new(),
             order,
             has_adopted_all: false,
+            is_disk_failing: false,
             speed: 1.0,
             caught_up: Duration::ZERO,
         }
@@ -166,24 +169,39 @@ impl Tracks {
         self.all.values_mut().for_each(|track| track.doubt.set(true));
     }
 
-    /// Takes on an entity that an earlier bridge left.
-    pub fn adopt(&mut self, key: EntityKey, expires: Duration) {
+    pub fn note_saving(&mut self, is_saved: bool) {
+        if mem::replace(&mut self.is_disk_failing, !is_saved) == is_saved {
+            self.check_tags_again();
+        }
+    }
+
+    pub fn is_disk_failing(&self) -> bool {
+        self.is_disk_failing
+    }
+
+    /// Takes on an entity that an earlier bridge left, with the tick of its last report.
+    pub fn adopt(&mut self, key: EntityKey, expires: Duration, reported: Option<Tick>) {
         let expires = if self.order.is_gone(&key) { Duration::ZERO } else { expires };
         let mut doubt = Doubt::unknown();
         doubt.set(true);
         let left = Track { expires: Some(expires), doubt, has_entity: true, ..Track::default() };
-        self.all.entry(key).or_insert(left);
+        self.all.entry(key).or_insert(Track { said_before: reported, ..left });
     }
 
     /// A TAK server need not repeat a marker to a new link, so what is remembered stays until it is
-    /// stale, as it would have with no restart. An entity stays where it is, which may be newer than
-    /// the memory. Only once all are adopted is a thing known to have none, and given one.
-    pub fn recall(&mut self, now_us: i64, now: Duration) {
-        for (key, seen) in self.order.recall_all(now_us) {
+    /// stale, as it would have with no restart. Its place is reported, unless its entity has a
+    /// report from after the tick at which that came, if `tick_at` knows one. Only once all are adopted
+    /// is a thing known to have no entity, and given one.
+    pub fn recall(&mut self, now_us: i64, now: Duration, tick_at: impl Fn(i64) -> Option<Tick>) {
+        for (key, seen, came_us) in self.order.recall_all(now_us) {
             let has_room = self.all.len() < TRACKS_MAX;
             match self.all.get_mut(key) {
-                Some(Track { expires: Some(expires), sighting: None, .. }) => {
-                    *expires = (now + seen.lifetime).max(*expires);
+                Some(track @ Track { expires: Some(_), sighting: None, .. }) => {
+                    let expires = track.expires.max(Some(now + seen.lifetime));
+                    if tick_at(came_us).is_none_or(|came| track.said_before <= Some(came)) {
+                        track.see(seen, now);
+                    }
+                    track.expires = expires;
                 }
                 None if has_room && self.has_adopted_all => {
                     let track = self.all.entry(key.clone()).or_default();
@@ -308,17 +326,18 @@ impl Tracks {
 
     /// Whether any thing's entity may have the tag `unconfirmed` wrongly, or lack it.
     pub fn has_tags_due(&self) -> bool {
-        self.all.values().any(Track::is_tag_due)
+        self.all.values().any(|track| track.is_tag_due(self.is_disk_failing))
     }
 
     /// What the tags of this key's entity must become, if they are wrong.
     pub fn retag(&mut self, key: &EntityKey, present: &Tags) -> Option<Tags> {
-        self.all.get_mut(key).filter(|track| track.is_tag_due())?.doubt.tell(present)
+        let track = self.all.get_mut(key).filter(|it| it.is_tag_due(self.is_disk_failing))?;
+        track.doubt.tell(present, self.is_disk_failing)
     }
 
-    pub fn on_retagged(&mut self, key: &EntityKey, has_succeeded: bool) {
+    pub fn on_retagged(&mut self, key: &EntityKey, told: Told) {
         if let Some(track) = self.all.get_mut(key) {
-            track.doubt.on_told(has_succeeded);
+            track.doubt.on_told(told);
         }
     }
 
@@ -333,8 +352,9 @@ impl Track {
         self.sighting.as_ref().is_some_and(|(seen, heard)| now + seen.age > *heard + COAST)
     }
 
-    fn is_tag_due(&self) -> bool {
-        self.has_entity && self.doubt.awaits_telling()
+    /// While the disk fails, an entity that is to go stays too.
+    fn is_tag_due(&self, is_disk_failing: bool) -> bool {
+        (self.has_entity || is_disk_failing && self.owes_removal) && self.doubt.awaits_telling()
     }
 
     fn see(&mut self, seen: Sighting, now: Duration) {

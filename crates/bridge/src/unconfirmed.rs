@@ -14,6 +14,19 @@ pub struct Doubt {
     is_due: bool,
     /// A command is under way. Another waits for it, since its entity's tag is not known until then.
     is_being_told: bool,
+    /// Tags that the last command erased, and the list that it put in their place.
+    owed: Option<(Tags, Tags)>,
+}
+
+/// What became of a command that gave an entity its tags.
+pub enum Told {
+    Done,
+    Failed,
+    /// It replaced a list that somebody had given since the bridge looked.
+    Erased {
+        erased: Tags,
+        by: Tags,
+    },
 }
 
 impl Doubt {
@@ -37,7 +50,7 @@ impl Doubt {
 
     /// The label for a new entity.
     pub fn label(&self, label: Label) -> Label {
-        match self.tags(&label.tags) {
+        match marked(&label.tags, self.is_raised) {
             Ok(tags) if tags != label.tags => {
                 LabelParts { tags, ..LabelParts::clone(&label) }.into()
             }
@@ -46,21 +59,32 @@ impl Doubt {
     }
 
     /// What an entity's tags must become, if they are wrong. Call [`Self::on_told`] in that case.
-    pub fn tell(&mut self, present: &Tags) -> Option<Tags> {
+    pub fn tell(&mut self, present: &Tags, is_all_in_doubt: bool) -> Option<Tags> {
         self.is_due = false;
-        let tags =
-            self.tags(present).inspect_err(|why| tracing::warn!(%why, "no tag can be added"));
-        tags.ok().filter(|tags| tags != present).inspect(|_| self.is_being_told = true)
+        // A list that has been given since then would have replaced the erased one anyway.
+        self.owed.take_if(|(_, written)| written != present);
+        let given = self.owed.as_ref().map_or(present, |(erased, _)| erased);
+        let tags = marked(given, self.is_raised || is_all_in_doubt).unwrap_or_else(|why| {
+            tracing::warn!(%why, "no tag can be added");
+            given.clone()
+        });
+        self.is_being_told = tags != *present;
+        self.is_being_told.then_some(tags)
     }
 
-    pub fn on_told(&mut self, has_succeeded: bool) {
+    pub fn on_told(&mut self, told: Told) {
         self.is_being_told = false;
-        self.is_due |= !has_succeeded;
+        self.is_due |= !matches!(told, Told::Done);
+        match told {
+            Told::Done => self.owed = None,
+            Told::Failed => {}
+            Told::Erased { erased, by } => self.owed = Some((erased, by)),
+        }
     }
+}
 
-    /// Tags that people have given it stay.
-    fn tags(&self, present: &Tags) -> Result<Tags, LabelError> {
-        let others = present.iter().map(|tag| &**tag).filter(|tag| *tag != TAG);
-        Tags::from_lists(others.chain(self.is_raised.then_some(TAG)))
-    }
+/// Tags that people have given it stay.
+fn marked(given: &Tags, is_in_doubt: bool) -> Result<Tags, LabelError> {
+    let others = given.iter().map(|tag| &**tag).filter(|tag| *tag != TAG);
+    Tags::from_lists(others.chain(is_in_doubt.then_some(TAG)))
 }

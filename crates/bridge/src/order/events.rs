@@ -119,6 +119,10 @@ impl Events {
         Some(Sighting { at, a_second_on: at, altitude_m, heading_deg, kind, label, lifetime, age })
     }
 
+    pub fn came_us(&self) -> Option<i64> {
+        self.in_force.map(|it| it.came_us)
+    }
+
     /// How long after its link was made the event in force came.
     pub fn since_its_link(&self) -> Duration {
         let us = self.in_force.map_or(0, |it| it.came_us.saturating_sub(it.linked_us));

@@ -20,7 +20,8 @@ pub struct Intake {
 }
 
 struct Arrival {
-    event: Result<Vec<u8>, Dropped>,
+    /// `None` for the making of a link, whose server may have nothing to say.
+    event: Option<Result<Vec<u8>, Dropped>>,
     linked: Instant,
     came: Instant,
     _room: OwnedSemaphorePermit,
@@ -39,10 +40,10 @@ impl Intake {
         Self { queue, room: Arc::new(Semaphore::new(WAITING_BYTES_MAX)) }
     }
 
-    /// `linked` is when the event's link was made.
-    pub async fn push(&self, event: Result<Vec<u8>, Dropped>, linked: Instant) {
+    /// `linked` is when the event's link was made. With no event, that was just now.
+    pub async fn push(&self, event: Option<Result<Vec<u8>, Dropped>>, linked: Instant) {
         let came = Instant::now();
-        let bytes = size_of::<Arrival>() + event.as_ref().map_or(0, Vec::len);
+        let bytes = size_of::<Arrival>() + event.iter().flatten().map(Vec::len).sum::<usize>();
         let room = self.room.clone().acquire_many_owned(bytes as u32).await;
         let _room = room.expect("it is never closed");
         // This fails only as the bridge stops.
@@ -56,12 +57,13 @@ async fn pass_on(
     tombstones: Tombstones,
 ) {
     let known = Instant::now();
-    let (mut link, mut linked_us, mut first_came) = (None, 0, None);
+    let (mut linked_us, mut first_came) = (0, None);
     while let Some(Arrival { event, linked, came, .. }) = arrivals.recv().await {
-        if link.replace(linked) != Some(linked) {
+        let Some(event) = event else {
             linked_us = inlet.unix_us(linked);
             inlet.note_link();
-        }
+            continue;
+        };
         // Nothing ages while the clock stands still.
         let aged = if came < known { inlet.run_since(came) } else { Duration::ZERO };
         let came_us = inlet.unix_us(came);

@@ -80,11 +80,14 @@ impl Link {
     async fn read(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
         let (mut framer, mut bytes) = (Framer::default(), vec![0; 16 << 10]);
         let (linked, mut events) = (Instant::now(), Vec::new());
+        if let Some(intake) = &self.intake {
+            intake.push(None, linked).await;
+        }
         while let length @ 1.. = hear(&mut from, &mut bytes, &self.answers_pings).await? {
             let Some(intake) = &self.intake else { continue };
             framer.push(&bytes[..length], |event| events.push(event.map(<[u8]>::to_vec)));
             for event in events.drain(..) {
-                intake.push(event, linked).await;
+                intake.push(Some(event), linked).await;
             }
         }
         Err(io::Error::new(ErrorKind::UnexpectedEof, "it has hung up"))

@@ -6,7 +6,7 @@ use baton_protocol::{EntityKey, Kind, Label, Point, Tags, Tick, decode, encode, 
 use baton_setup::Projection;
 
 use super::{TRACKS_MAX, Tracks, tick_of};
-use crate::{Act, Dropped, EventStamp, Sighting, Stamp};
+use crate::{Act, Dropped, EventStamp, Sighting, Stamp, unconfirmed::Told};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -96,7 +96,7 @@ fn an_overtaken_packet_is_dropped_and_a_sender_that_has_restarted_is_heard() {
 #[test]
 fn a_silent_thing_is_removed_until_the_world_confirms_it() {
     let mut tracks = tracks();
-    tracks.adopt(key(), 12 * SECOND);
+    tracks.adopt(key(), 12 * SECOND, None);
     assert_eq!(rows(&mut tracks, 11), []);
     assert_eq!(rows(&mut tracks, 12), [removal(12)]);
     assert_eq!(rows(&mut tracks, 13), []);
@@ -117,7 +117,7 @@ fn a_thing_that_leaves_the_world_and_comes_back_outlives_its_removal() {
     assert_eq!(rows(&mut tracks, 2).len(), 1);
     tracks.on_failed(&removal(1), SECOND);
     confirm(&mut tracks, &removal(1));
-    tracks.adopt(key(), SECOND);
+    tracks.adopt(key(), SECOND, None);
     assert_eq!(rows(&mut tracks, 11), []);
     assert_eq!(rows(&mut tracks, 12), [removal(12)]);
 }
@@ -207,7 +207,7 @@ fn an_id_that_is_used_again_waits_until_its_old_entity_has_gone() {
 fn an_unknown_thing_is_removed_only_while_an_earlier_bridge_may_have_left_it() {
     let mut tracks = tracks();
     lose(&mut tracks, 0).unwrap();
-    tracks.adopt(key(), 300 * SECOND);
+    tracks.adopt(key(), 300 * SECOND, None);
     assert_eq!(rows(&mut tracks, 1), [removal(1)]);
     confirm(&mut tracks, &removal(1));
     tracks.finish_adopting();
@@ -388,7 +388,7 @@ fn a_marker_that_was_deleted_many_times_is_late_when_it_is_repeated() {
 fn a_thing_that_left_the_world_while_the_bridge_was_down_is_removed() {
     let mut tracks = tracks();
     assert_eq!(see(&mut tracks, -20, 0), Err(Dropped::OutsideTheWorld));
-    tracks.adopt(key(), 300 * SECOND);
+    tracks.adopt(key(), 300 * SECOND, None);
     assert_eq!(rows(&mut tracks, 1), [removal(1)]);
 }
 
@@ -525,7 +525,7 @@ fn whichever_event_a_server_repeats_of_a_thing_that_is_gone_the_next_bridge_leav
         assert!(!is_taken(&mut next, act, (sent_s, 200, LIVE)));
         assert_eq!(rows(&mut next, 200), [], "{events:?}");
         // The earlier one was killed before the world heard of it.
-        next.adopt(key(), 300 * SECOND);
+        next.adopt(key(), 300 * SECOND, None);
         assert_eq!(rows(&mut next, 201), [removal(201)]);
     }
 }
@@ -543,7 +543,7 @@ fn whichever_event_a_server_repeats_the_next_bridge_has_the_one_in_force_until_t
         events.into_iter().for_each(|it| _ = hear(&mut earlier, it, 100));
         for (repeated, is_adopted) in events.into_iter().zip([false, true]) {
             let mut next = Tracks::new(earlier.world.clone(), earlier.order.take_all());
-            is_adopted.then(|| next.adopt(key(), 300 * SECOND));
+            is_adopted.then(|| next.adopt(key(), 300 * SECOND, None));
             assert_eq!(hear(&mut next, repeated, 200), Err(Dropped::Late));
             assert_eq!(place_and_speed(&rows(&mut next, 1)[0]), (x_m * 1_000, 0));
             assert_eq!((2..999).find(|it| rows(&mut next, *it) == [removal(*it)]), Some(800));
@@ -559,9 +559,9 @@ fn a_remembered_marker_stays_unconfirmed_until_it_is_stale_though_no_server_repe
     earlier.hear(key(), Stamp::Utc(stamp), Some(seen), Duration::ZERO).unwrap();
     for has_entity in [true, false] {
         let mut next = Tracks::new(earlier.world.clone(), earlier.order.take_all());
-        has_entity.then(|| next.adopt(key(), 300 * SECOND));
+        has_entity.then(|| next.adopt(key(), 300 * SECOND, Some(Tick(1))));
         next.finish_adopting();
-        next.recall(100_000_000, Duration::ZERO);
+        next.recall(100_000_000, Duration::ZERO, |_| Some(Tick(0)));
         if has_entity {
             assert_eq!(next.retag(&key(), &Tags::NONE), "unconfirmed".parse().ok());
         } else {
@@ -576,8 +576,8 @@ fn a_remembered_thing_that_is_stale_and_not_heard_of_again_goes_after_its_grace(
     let mut earlier = tracks();
     assert!(is_taken(&mut earlier, Act::Mark, (100, 100, LIVE)));
     let mut next = restarted(&mut earlier);
-    next.adopt(key(), 300 * SECOND);
-    next.recall(9_000_000_000, Duration::ZERO);
+    next.adopt(key(), 300 * SECOND, Some(Tick(1)));
+    next.recall(9_000_000_000, Duration::ZERO, |_| Some(Tick(0)));
     assert_eq!((0..999).find(|it| !rows(&mut next, *it).is_empty()), Some(300));
 }
 
@@ -625,12 +625,43 @@ fn an_entitys_tag_follows_the_doubt_by_one_command_at_a_time_and_other_tags_stay
             assert!(is_taken(&mut tracks, Act::Mark, (120, 120, LIVE)));
         }
         assert!(!tracks.has_tags_due());
-        tracks.on_retagged(&key(), has_succeeded);
+        tracks.on_retagged(&key(), if has_succeeded { Told::Done } else { Told::Failed });
     }
     assert_eq!(tracks.retag(&key(), &tagged), Some(plain.clone()));
-    tracks.on_retagged(&key(), true);
+    tracks.on_retagged(&key(), Told::Done);
     assert!(!tracks.has_tags_due());
     // An earlier bridge's command has come late.
     tracks.check_tags_again();
     assert_eq!(tracks.retag(&key(), &tagged), Some(plain));
+}
+
+#[test]
+fn a_remembered_move_is_reported_unless_its_entity_has_a_report_from_after_it() {
+    let mut earlier = tracks();
+    let stamp = EventStamp { sent_us: 0, came_us: 0, linked_us: 0, digest: 1, act: Act::Mark };
+    earlier.hear(key(), Stamp::Utc(stamp), Some(sighting(&earlier, 80)), Duration::ZERO).unwrap();
+    for (came, is_owed) in [(Some(4), false), (Some(5), true), (Some(6), true), (None, true)] {
+        let mut next = Tracks::new(earlier.world.clone(), earlier.order.take_all());
+        next.adopt(key(), 300 * SECOND, Some(Tick(5)));
+        next.recall(0, Duration::ZERO, |_| came.map(Tick));
+        let said = rows(&mut next, 9).first().map(place_and_speed);
+        assert_eq!(said, is_owed.then_some((80_000, 0)), "{came:?}");
+    }
+}
+
+#[test]
+fn erased_tags_are_given_back_unless_somebody_has_given_others_since() {
+    let list = |text: &str| text.parse::<Tags>().unwrap();
+    for (present, due) in [("unconfirmed", "checked,unconfirmed"), ("out", "out,unconfirmed")] {
+        let mut tracks = tracks();
+        tracks.adopt(key(), 300 * SECOND, None);
+        let by = tracks.retag(&key(), &Tags::NONE).unwrap();
+        tracks.on_retagged(&key(), Told::Erased { erased: list("checked"), by });
+        for told in [Told::Failed, Told::Done] {
+            assert_eq!(tracks.retag(&key(), &list(present)), Some(list(due)));
+            tracks.on_retagged(&key(), told);
+        }
+        tracks.check_tags_again();
+        assert_eq!(tracks.retag(&key(), &list("unconfirmed")), None);
+    }
 }
