@@ -77,3 +77,47 @@ def test_a_zone_is_drawn_counted_erased_and_replayed(make_world, page):
         expect(row.locator(".trend")).to_be_empty()
     eventually(lambda: shows(page, ZONE, 500, 700), "the zone's edge in the replay")
     expect(button(page, "Draw a zone")).to_have_count(0)
+
+
+@pytest.mark.parametrize("shape_class", ["perimeter", None])
+def test_a_redraw_changes_only_the_outline(make_world, page, shape_class):
+    gateway = make_world().gateway("--web", MAP)
+    ring = [[150.112, -33.498], [150.118, -33.498], [150.118, -33.492], [150.112, -33.498]]
+    old = {"type": "Polygon", "coordinates": [ring]}
+
+    def draw(status):
+        given = {"name": "Großer Wald", "class": shape_class, "status": status, "id": 2**60 + 1}
+        gateway.json("/v1/shapes", {"type": "Feature", "geometry": old, "properties": given})
+        return {**given, "baton_name": "Großer Wald", "baton_class": shape_class}
+
+    def listed():
+        (shape,) = gateway.json("/v1/shapes.geojson")["features"]
+        return shape
+
+    due = {**draw("prepare"), "status": "evacuate"}
+    page.goto(gateway.printed_links["command"])
+    expect(page.locator(".shape-tags")).to_contain_text("Großer Wald")
+
+    def redraw(corners, answer):
+        button(page, "Draw a zone").click()
+        for corner in corners:
+            page.mouse.click(*on_screen(page, *corner))
+        page.get_by_placeholder("Its name").fill("GROSSER WALD")
+        page.once("dialog", answer)
+        button(page, "Save").click()
+
+    def order_the_evacuation_while_the_question_stands(dialog):
+        draw("evacuate")
+        dialog.accept()
+
+    redraw(SQUARE, order_the_evacuation_while_the_question_stands)
+    expect(page.locator(".orders output")).to_contain_text("is drawn")
+    redrawn = listed()
+    assert len(redrawn["geometry"]["coordinates"][0]) == 5
+    assert {key: redrawn["properties"].get(key) for key in due} == due
+    page.locator(".shape-tags").get_by_text("Großer Wald").click()
+    expect(page.locator(".shape dl")).to_contain_text("evacuate")
+
+    redraw(SQUARE[:3], lambda dialog: dialog.dismiss())
+    expect(page.locator(".orders output").filter(has_text="left as it was")).to_be_visible()
+    assert listed() == redrawn

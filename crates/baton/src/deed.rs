@@ -98,7 +98,18 @@ impl Draw {
         files: &mut ShapeFiles,
     ) -> Result<Revision> {
         let Self { file, name, options, only, properties, of: _ } = self;
-        let all = files.read(&file, Naming { name, ..options.naming() })?;
+        let mut naming = Naming { name, ..options.naming() };
+        // These two properties give a shape its name and class, unless an option does.
+        let given = |key: &str| properties.iter().rfind(|it| it.0.eq_ignore_ascii_case(key));
+        if given("name").is_some() && naming.name.is_none() && naming.name_from.is_none() {
+            bail!(
+                "--property name would give a shape two names: say which, with --name or --name-from"
+            );
+        }
+        if let Some((_, class)) = given("class").filter(|_| naming.class.is_none()) {
+            naming.class = Some(class.parse()?);
+        }
+        let all = files.read(&file, naming)?;
         if let Some(name) =
             only.iter().find(|name| !all.iter().any(|it| is_same_text(&it.name, name)))
         {

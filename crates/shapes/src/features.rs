@@ -1,5 +1,6 @@
 //! Shapes from GeoJSON, and as GeoJSON. What is written can be read again.
 
+use baton_client::folded;
 use baton_protocol::{Name, Term};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json, value::RawValue};
@@ -97,7 +98,8 @@ impl Naming {
             (None, Some(key)) => &[key.as_str()][..],
             (None, None) => &[NAME, "name"],
         };
-        let Some(text) = text_in(properties, keys)? else {
+        let advice = "say which property has its name, or make them agree";
+        let Some(text) = agreed(properties, keys, advice)? else {
             let all = Vec::from_iter(properties.keys().map(String::as_str)).join(", ");
             let (key, all) = (keys[keys.len() - 1], if all.is_empty() { "none" } else { &all });
             return Err(BadShape::new(format!(
@@ -111,32 +113,53 @@ impl Naming {
         if self.class.is_some() {
             return Ok(self.class.clone());
         }
-        let class = text_in(properties, &[CLASS, "class"])?.map(|text| text.parse());
+        // Whoever takes the names of a list of shapes takes its classes with them.
+        let keys =
+            if self.name_from.as_deref() == Some(NAME) { &[CLASS][..] } else { &[CLASS, "class"] };
+        let advice = "give it a class, or make them agree";
+        let class = agreed(properties, keys, advice)?.map(|text| text.parse());
         class.transpose().map_err(|why| BadShape::new(why).under("its class"))
     }
 }
 
-/// The first of these properties that is not blank. A key that is not there as it is spelt may be in
-/// another letter case.
-fn text_in(properties: &Map<String, Value>, keys: &[&str]) -> Result<Option<String>, BadShape> {
+/// What these properties say, if any is not blank. Only one of them may have been edited in a list of
+/// shapes, and to go by the other would replace a shape that was not meant.
+fn agreed(
+    properties: &Map<String, Value>,
+    keys: &[&str],
+    advice: &str,
+) -> Result<Option<String>, BadShape> {
+    let mut first = None::<(&str, String)>;
+    let plain = |text: &str| folded(&Vec::from_iter(text.split_whitespace()).join(" "));
     for key in keys {
-        let alike = properties.iter().filter(|(it, _)| it.trim().eq_ignore_ascii_case(key.trim()));
-        let value = match (properties.get(*key), &Vec::from_iter(alike)[..]) {
-            (Some(value), _) | (None, &[(_, value)]) => value,
-            (None, []) => continue,
-            (None, [(one, _), (other, _), ..]) => {
-                return Err(BadShape::new(format!("it has both {one} and {other}: rename one")));
-            }
-        };
-        match value {
-            Value::String(text) if !text.trim().is_empty() => return Ok(Some(text.clone())),
-            Value::Null | Value::String(_) => {}
-            // A GIS writes a whole number as 7.0 if its column is of reals.
-            Value::Number(it) => return Ok(Some(it.to_string().trim_end_matches(".0").into())),
-            _ => return Err(BadShape::new(format!("its {key} must be text or a number"))),
+        let Some(text) = text_in(properties, key)? else { continue };
+        let (first_key, first_text) = first.get_or_insert_with(|| (key, text.clone()));
+        if plain(first_text) != plain(&text) {
+            return Err(BadShape::new(format!(
+                "its {first_key} is \"{first_text:.100}\", but its {key} is \"{text:.100}\": {advice}"
+            )));
         }
     }
-    Ok(None)
+    Ok(first.map(|(_, text)| text))
+}
+
+/// A key that is not there as it is spelt may be in another letter case.
+fn text_in(properties: &Map<String, Value>, key: &str) -> Result<Option<String>, BadShape> {
+    let alike = properties.iter().filter(|(it, _)| it.trim().eq_ignore_ascii_case(key.trim()));
+    let value = match (properties.get(key), &Vec::from_iter(alike)[..]) {
+        (Some(value), _) | (None, &[(_, value)]) => value,
+        (None, []) => return Ok(None),
+        (None, [(one, _), (other, _), ..]) => {
+            return Err(BadShape::new(format!("it has both {one} and {other}: rename one")));
+        }
+    };
+    match value {
+        Value::String(text) if !text.trim().is_empty() => Ok(Some(text.clone())),
+        Value::Null | Value::String(_) => Ok(None),
+        // A GIS writes a whole number as 7.0 if its column is of reals.
+        Value::Number(it) => Ok(Some(it.to_string().trim_end_matches(".0").into())),
+        _ => Err(BadShape::new(format!("its {key} must be text or a number"))),
+    }
 }
 
 /// A shape as a feature, with its agency's name. A reader who has its geometry already needs only the rest.

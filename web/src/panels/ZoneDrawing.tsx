@@ -1,16 +1,14 @@
 /** Drawing a zone, corner by corner. */
 
 import { useState } from "preact/hooks";
-import { post } from "../gateway/http";
+import { post, Refusal } from "../gateway/http";
+import { ourShape } from "../gateway/ourShape";
 import { type Pair, wrapped } from "../model/geometry";
 import type { Picture } from "../model/picture";
 import { Picking, useOrders } from "./orders";
 
-/** As the gateway compares names. */
-const folded = (name: string) => name.normalize().toLowerCase().replaceAll("’", "'");
-
 export function ZoneDrawing({ picture }: { picture: Picture }) {
-  const { sketch, all } = picture.shapes;
+  const { sketch } = picture.shapes;
   const { give, isBusy, report } = useOrders();
   const [typed, setTyped] = useState("");
   const [corners, name] = [sketch.value, typed.trim().replace(/\s+/g, " ")];
@@ -31,12 +29,24 @@ export function ZoneDrawing({ picture }: { picture: Picture }) {
   }
   const save = async (event: Event) => {
     event.preventDefault();
-    const ours = all.value.filter(({ agency }) => agency === picture.world.agency);
-    const old = ours.find((it) => folded(it.name) === folded(name));
-    if (old && !confirm(`This replaces the shape “${old.name}”.`)) return;
     const ring = [...corners, corners[0]].map(([lon, lat]) => [wrapped(lon), lat]);
-    const path = `v1/shapes?${new URLSearchParams({ name, class: "zone" })}`;
-    if (await give(post(path, { type: "Polygon", coordinates: [ring] }), `${name} is drawn.`)) {
+    const geometry = { type: "Polygon", coordinates: [ring] };
+    const draw = async () => {
+      let old = await ourShape(picture.world, name);
+      if (old) {
+        const question = `This gives “${old.name}” a new outline. It keeps its class and properties.`;
+        if (!confirm(question)) throw new Refusal("cancelled", `${old.name} is left as it was.`);
+        // It may have been changed while the question stood.
+        old = await ourShape(picture.world, name);
+      }
+      const { properties, ...naming } = old ?? { name, class: "zone", properties: {} };
+      return post(`v1/shapes?${new URLSearchParams(naming)}`, {
+        type: "Feature",
+        properties,
+        geometry,
+      });
+    };
+    if (await give(draw(), `${name} is drawn.`)) {
       setCorners(null);
       setTyped("");
     }

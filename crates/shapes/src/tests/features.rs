@@ -28,6 +28,17 @@ fn a_shape_comes_back_to_the_bit_and_can_be_drawn_again_from_that() {
     due.as_object_mut().unwrap().extend(given.as_object().unwrap().clone());
     let due = json!({"type": "Feature", "properties": due, "geometry": triangle()});
     assert_eq!(text.parse::<Value>().unwrap(), due);
+    let as_listed = Naming { name_from: Some("baton_name".into()), ..Naming::default() };
+    assert_eq!(read_geojson(&text, &as_listed).unwrap(), shapes);
+}
+
+#[test]
+fn a_listed_shape_whose_own_name_and_class_agree_needs_no_option() {
+    let given = json!({"Name": " ZONE  7", "class": "Zone"});
+    let shapes = read_geojson(&collection(&[(given, triangle())]), &Naming::default()).unwrap();
+    let mut home = Home::new(world_at([0.0; 2]));
+    home.draw(US, &shapes);
+    let text = feature(&home.atlas().choose(&Choice::default())[0], "fire", true);
     assert_eq!(read_geojson(&text, &Naming::default()).unwrap(), shapes);
 }
 
@@ -77,6 +88,8 @@ fn a_refusal_names_its_cause() {
         (of("LineString", json!(vec![[0, 0]; 200_001])), "200001 points"),
         (with(json!({"code": 7})), "feature 2, at line 1: it has no name"),
         (with(json!({"Name": "b", "NAME": "c"})), "both NAME and Name"),
+        (with(json!({"baton_name": "b", "name": "c"})), "but its name is \"c\""),
+        (with(json!({"name": "b", "baton_class": "zone", "class": "shelter"})), "but its class"),
         (with(json!({"name": "A"})), "two shapes are named \"A\""),
         (with(json!({"name": "b", "text": "x".repeat(70_000)})), "b: its properties take"),
     ] {
