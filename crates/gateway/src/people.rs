@@ -3,6 +3,7 @@
 //! `people.json` is beside the shared tokens. It has only a hash of each token, so it opens nothing.
 
 use std::{
+    collections::HashMap,
     fmt,
     fs::File,
     os::unix::fs::{MetadataExt, fchown},
@@ -10,7 +11,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use baton_client::is_same_text;
+use baton_client::folded;
 use baton_protocol::EntityId;
 use baton_setup::{FileError, NewFile, Readers, make_private_folder, read_if_there};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ use crate::Role;
 
 pub const PEOPLE_MAX: usize = 10_000;
 pub const UNITS_MAX: usize = 1_000;
+/// The last second of the year 9999.
+const EXPIRES_MAX_UNIX_S: u64 = 253_402_300_799;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,27 +49,30 @@ pub(crate) struct Listed {
     pub token_blake3: [u8; 32],
 }
 
-/// The list, which nobody else can change while this is held.
+/// The list, which nobody else can change while this is held. So it must not be held while anything is
+/// waited for, or a revocation would wait too.
 pub struct People {
     folder: File,
     path: PathBuf,
     listed: Vec<Listed>,
+    /// By folded name. In a list from format 11, two people may have one.
+    places: HashMap<String, Vec<usize>>,
 }
 
 impl Person {
     pub fn expires(&self) -> SystemTime {
-        UNIX_EPOCH + Duration::from_secs(self.expires_unix_s.min(u32::MAX.into()))
+        UNIX_EPOCH + Duration::from_secs(self.expires_unix_s.min(EXPIRES_MAX_UNIX_S))
     }
 
-    pub fn has_expired(&self) -> bool {
-        SystemTime::now() >= self.expires()
+    pub fn has_expired(&self, now: SystemTime) -> bool {
+        now >= self.expires()
     }
 }
 
 impl Units {
     pub(crate) fn include(&self, id: EntityId, name: Option<&str>) -> bool {
         self.ids.contains(&id.0)
-            || name.is_some_and(|name| self.names.iter().any(|it| is_same_text(it, name)))
+            || name.map(folded).is_some_and(|key| self.names.iter().any(|it| folded(it) == key))
     }
 }
 
@@ -84,7 +90,7 @@ impl People {
         let held = File::open(folder).and_then(|it| it.lock().map(|()| it));
         let (held, path) = (held.map_err(|it| FileError::new(folder, it))?, file_in(folder));
         let listed = parse(&path, read_if_there(&path)?.as_deref())?;
-        Ok(Self { folder: held, path, listed })
+        Ok(Self { folder: held, path, places: places_in(&listed), listed })
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Person> {
@@ -92,22 +98,33 @@ impl People {
     }
 
     pub fn named(&self, name: &str) -> Option<&Person> {
-        self.place_of(name).map(|place| &self.listed[place].person)
+        self.places.get(&folded(name)).map(|places| &self.listed[places[0]].person)
     }
 
     /// Returns the token of a new person. One who is listed keeps theirs, on these terms.
-    pub fn put(&mut self, person: Person) -> Option<String> {
-        if let Some(place) = self.place_of(&person.name) {
-            self.listed[place].person = person;
-            return None;
+    pub fn put(&mut self, person: Person) -> Result<Option<String>, FileError> {
+        match self.places.entry(folded(&person.name)).or_default() {
+            places if places.is_empty() => places.push(self.listed.len()),
+            places if places.len() == 1 => {
+                self.listed[places[0]].person = person;
+                return Ok(None);
+            }
+            _ => {
+                let problem = format!("it lists {} twice: revoke them, and add each", person.name);
+                return Err(FileError::new(&self.path, problem));
+            }
         }
         let token = hex::encode(rand::random::<[u8; 24]>());
         self.listed.push(Listed { person, token_blake3: blake3::hash(token.as_bytes()).into() });
-        Some(token)
+        Ok(Some(token))
     }
 
+    /// Takes out everyone who has this name.
     pub fn revoke(&mut self, name: &str) -> Option<Person> {
-        self.place_of(name).map(|place| self.listed.remove(place).person)
+        let places = self.places.remove(&folded(name))?;
+        let mut revoked = Vec::from_iter(places.iter().rev().map(|it| self.listed.remove(*it)));
+        self.places = places_in(&self.listed);
+        revoked.pop().map(|it| it.person)
     }
 
     pub fn save(self) -> Result<(), FileError> {
@@ -121,10 +138,14 @@ impl People {
         _ = fchown(new.file(), Some(owner), None);
         new.replace()
     }
+}
 
-    fn place_of(&self, name: &str) -> Option<usize> {
-        self.all().position(|it| is_same_text(&it.name, name))
+fn places_in(listed: &[Listed]) -> HashMap<String, Vec<usize>> {
+    let mut places = HashMap::<_, Vec<_>>::new();
+    for (place, Listed { person, .. }) in listed.iter().enumerate() {
+        places.entry(folded(&person.name)).or_default().push(place);
     }
+    places
 }
 
 pub(crate) fn file_in(folder: &Path) -> PathBuf {

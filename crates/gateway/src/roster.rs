@@ -19,12 +19,15 @@ use crate::{
     Role,
     error::{Code, Result},
     people::{self, Listed, Person, Units},
+    token_clock::TokenClock,
     work::Permits,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A list that cannot be read for so long admits nobody, since it may hide a revocation.
 const UNREADABLE_FOR: Duration = Duration::from_secs(3);
+/// A read waits so long for a time that the servers have never told. They may be down, which it may show.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
 /// The most requests in hand for each person, who therefore cannot shut out the others.
 const REQUESTS_MAX: usize = 256;
 
@@ -42,9 +45,14 @@ pub struct Member {
     pub requests: Permits,
 }
 
-/// By the hashes of their tokens, so that the time of a search says nothing about a token.
 #[derive(Default)]
-pub struct Roster(RwLock<BTreeMap<[u8; 32], Arc<Member>>>);
+pub struct Roster {
+    /// By the hashes of their tokens, so that the time of a search says nothing about a token.
+    members: RwLock<BTreeMap<[u8; 32], Arc<Member>>>,
+    clock: TokenClock,
+    /// How long a write waits for the servers' time.
+    patience: Duration,
+}
 
 struct ListFile {
     path: PathBuf,
@@ -76,11 +84,25 @@ impl Bearer {
 
 impl Roster {
     /// Reads the list in a folder of tokens, and follows it until `stopping`.
-    pub fn follow(folder: &Path, stopping: CancellationToken) -> Result<Arc<Self>, FileError> {
+    pub fn follow(
+        folder: &Path,
+        (clock, patience): (TokenClock, Duration),
+        stopping: CancellationToken,
+    ) -> Result<Arc<Self>, FileError> {
         let mut file = ListFile { path: people::file_in(folder), stamp: None, listed: Vec::new() };
-        let roster = Arc::new(Self::default());
+        let roster = Arc::new(Self { members: RwLock::default(), clock, patience });
         roster.admit_only(file.read()?);
         let (followed, mut read_at, mut is_shut) = (roster.clone(), Instant::now(), false);
+        let (timed, folder, ending) = (roster.clone(), folder.to_owned(), stopping.clone());
+        // On a thread of its own, so that a slow disk under its note holds up no revocation.
+        thread::spawn(move || {
+            let mut asking = None;
+            while !ending.is_cancelled() {
+                timed.clock.refresh(&mut asking, patience);
+                timed.clock.leave_note(&folder);
+                thread::sleep(LOOK_EVERY);
+            }
+        });
         thread::spawn(move || {
             while !stopping.is_cancelled() {
                 thread::sleep(LOOK_EVERY);
@@ -102,17 +124,30 @@ impl Roster {
     }
 
     pub fn bearer_of(&self, token: &[u8]) -> Option<Bearer> {
-        let members = self.0.read().expect("no holder panics");
+        let members = self.members.read().expect("no holder panics");
         let member = members.get(blake3::hash(token).as_bytes())?;
         let bearer = Bearer { role: member.person.role, member: Some(member.clone()) };
-        (!member.person.has_expired()).then_some(bearer)
+        (!member.person.has_expired(self.clock.now())).then_some(bearer)
+    }
+
+    /// Judges an expiry again once the servers have told the time. Until then nothing is written.
+    pub async fn confirm(&self, member: &Member, may_write: bool) -> Result<()> {
+        match may_write {
+            true => self.clock.confirm(self.patience).await?,
+            false => _ = self.clock.confirm(READ_PATIENCE).await,
+        }
+        match member.person.has_expired(self.clock.now()) {
+            true => Err(Code::Unauthenticated.because("the token has expired")),
+            false => Ok(()),
+        }
     }
 
     /// Those whose terms are as they were notice nothing.
     pub(crate) fn admit_only(&self, listed: &[Listed]) {
-        let current = listed.iter().filter(|it| !it.person.has_expired());
+        let now = self.clock.now();
+        let current = listed.iter().filter(|it| !it.person.has_expired(now));
         let current = BTreeMap::from_iter(current.map(|it| (it.token_blake3, &it.person)));
-        let mut members = self.0.write().expect("no holder panics");
+        let mut members = self.members.write().expect("no holder panics");
         for (_, old) in members.extract_if(.., |hash, it| current.get(hash) != Some(&&it.person)) {
             tracing::info!(person = old.person.name, "a token has ended, or has new terms");
             old.out.cancel();

@@ -70,6 +70,7 @@ const LAYOUT: Layout = Layout {
     ],
     needs: &[&["kind", "geometry"], &["kind", "lon", "lat"], &["kind", "x_m", "y_m"]],
     is_row: |row| kind_of(row).is_ok(),
+    others: None,
 };
 
 /// Gathers one agency's entities, as far as its quotas allow.

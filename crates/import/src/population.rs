@@ -34,6 +34,7 @@ const LAYOUT: Layout = Layout {
     ],
     needs: &[&["lon", "lat"], &["x_m", "y_m"], &["geometry"]],
     is_row: |row| matches!(place_of(row, &Projection::new([0.0; 2])), Ok([_, _])),
+    others: None,
 };
 
 /// With no column `people`, each row is one person.

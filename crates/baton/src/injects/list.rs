@@ -40,6 +40,7 @@ const LAYOUT: Layout = Layout {
     ],
     needs: &[&["number", "time", "command"]],
     is_row,
+    others: None,
 };
 
 pub struct EventList {

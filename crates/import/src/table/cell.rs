@@ -26,11 +26,13 @@ pub enum Cell {
     SecondsOrDays(f64),
     Bytes(Vec<u8>),
     Duration(Duration),
+    /// A workbook's day, or day and time, as ISO 8601 writes it.
+    Date(String),
     /// A list of texts, such as tags.
     List(Vec<String>),
     /// A JSON object, such as a geometry.
     Object(Value),
-    /// Something that no column takes, and what to call it: "a date".
+    /// Something that no column takes, and what to call it: "a negative time".
     Other(&'static str),
 }
 
@@ -49,6 +51,11 @@ impl Cell {
 
     pub(super) fn from_seconds(seconds: f64) -> Self {
         Duration::try_from_secs_f64(seconds).map_or(Self::Other("a negative time"), Self::Duration)
+    }
+
+    /// A workbook holds a day as the midnight that begins it.
+    pub(super) fn date(iso: &str) -> Self {
+        Self::Date(iso.trim_end_matches("T00:00:00").into())
     }
 
     pub(super) fn from_json(value: &Value) -> Self {
@@ -77,6 +84,7 @@ impl Cell {
             Self::Bytes(bytes) => str::from_utf8(bytes).map_err(|_| "bytes")?.trim().into(),
             Self::Duration(since) => ExerciseTime::from(*since).to_string().into(),
             Self::SecondsOrDays(_) => return Err("seconds or days"),
+            Self::Date(_) => return Err("a date. For a time, format the cells as [h]:mm:ss"),
             Self::List(_) => return Err("a list"),
             Self::Object(_) => return Err("an object"),
             Self::Other(what) => return Err(what),

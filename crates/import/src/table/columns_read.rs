@@ -14,6 +14,8 @@ pub struct ColumnsRead {
     /// By its name in the file, what each column was read as.
     used: BTreeMap<String, &'static str>,
     unused: BTreeSet<String>,
+    /// What each row above the header has in the layout's first column. They were taken for titles.
+    pub above: Vec<String>,
     /// A workbook's other sheets that are visible and not empty.
     pub(super) unread_sheets: Vec<String>,
     /// What else of the file is not kept.
@@ -26,6 +28,7 @@ impl ColumnsRead {
             path: path.into(),
             used: BTreeMap::new(),
             unused: BTreeSet::new(),
+            above: Vec::new(),
             unread_sheets: Vec::new(),
             caveat: None,
         }

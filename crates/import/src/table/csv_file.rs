@@ -81,7 +81,7 @@ fn read_rows(
     let header = written.check_quotes().and_then(|()| Header::new(layout, names.collect(), None));
     let mut header = header.map_err(|problem| error_at(path, line, problem))?;
     for record in csv.records().take_while(|record| record.line < line) {
-        let checked = header.check_above(|place| record.cell(place));
+        let checked = header.check_above(|place| record.cell(place), read);
         checked.map_err(|problem| error_at(path, record.line, problem))?;
     }
     let notation = Notation::of_all(rows().flat_map(|record| record.notations(&header)));

@@ -62,6 +62,16 @@ impl<'a> Header<'a> {
             }
             places.push(place);
         }
+        if let Some(others) = layout.others {
+            let is_unread = |place| !places.contains(&Some(place)) && Some(place) != geometry;
+            for (place, name) in names.iter().enumerate().filter(|(place, _)| is_unread(*place)) {
+                if name.is_empty() || is_by_letters(name) {
+                    lookalikes.push((place, Lookalike { cell: others.unnamed_cell, ..others }));
+                } else if (others.name)(&name.to_snake_case()) {
+                    lookalikes.push((place, others));
+                }
+            }
+        }
         let first_named = names.iter().take_while(|it| it.is_empty() || is_by_letters(it)).count();
         Ok(Self { layout, names, places, lookalikes, first_named, asked: 0 })
     }
@@ -88,8 +98,13 @@ impl<'a> Header<'a> {
     }
 
     /// Refuses a line above the header that is a whole row, as sorting a sheet with its header leaves.
-    pub fn check_above(&self, cell: impl Fn(usize) -> Cell) -> Result<(), String> {
+    pub fn check_above(
+        &self,
+        cell: impl Fn(usize) -> Cell,
+        read: &mut ColumnsRead,
+    ) -> Result<(), String> {
         let row = self.row(cell);
+        read.above.push(row.peek(self.layout.columns[0].name));
         let is_whole = self.layout.needs.iter().any(|set| set.iter().all(|it| row.has(it)));
         if is_whole && (self.layout.is_row)(&row) {
             return Err("this row is above the columns' names: move those to the top".into());
@@ -126,7 +141,8 @@ impl<'a> Header<'a> {
     fn check_repeated(&self, cell: &Cell) -> Result<(), String> {
         let Cell::Text(name) = cell else { return Ok(()) };
         let lacking = self.layout.columns.iter().zip(&self.places).filter(|it| it.1.is_none());
-        let mut lookalikes = lacking.filter_map(|(column, _)| column.lookalike);
+        let mut lookalikes =
+            lacking.filter_map(|(column, _)| column.lookalike).chain(self.layout.others);
         if self.layout.column_named(name).is_some_and(|(_, fit)| fit >= Fit::Alias)
             || lookalikes.any(|it| (it.name)(&name.to_snake_case()))
         {

@@ -10,6 +10,8 @@ pub struct Layout {
     pub needs: &'static [&'static [&'static str]],
     /// Whether a line could be a row by itself. One that could is not taken for part of a long cell.
     pub is_row: fn(&Row) -> bool,
+    /// For a table in which no column may go unread unnoticed. It applies to each column that is not read.
+    pub others: Option<Lookalike>,
 }
 
 pub struct Column {

@@ -22,7 +22,6 @@ use super::{
     source::read_bytes,
 };
 
-const DATE: &str = "a date. For a time, format the cells as [h]:mm:ss";
 const CLOCK_TIME: &str = "a time that may be one of day, or lack its hours. For a time since the \
                           start, format the cells as [h]:mm:ss";
 const UNSEEN: &str = "a number, which its format may show as 007 or 7.10. Formats cannot be read \
@@ -87,7 +86,7 @@ pub fn read(path: &Path, layout: &Layout, take: Take) -> Result<ColumnsRead, Fil
         let cell = |at: usize| cells.get(&(columns[at] as u32)).cloned().unwrap_or(Cell::Empty);
         let line = row as usize + 1;
         if line < heading.line {
-            header.check_above(cell).map_err(|it| error_at(path, line, it))?;
+            header.check_above(cell, &mut read).map_err(|it| error_at(path, line, it))?;
         } else if line > heading.last_line && filled(&cells).next().is_some() {
             header.give((Some(line), None), cell, take).map_err(|it| error_at(path, line, it))?;
         }
@@ -268,7 +267,11 @@ fn cell_of(data: &Data, format: &str) -> Cell {
             let time = humantime::parse_duration(&time.replace(['P', 'T'], "").to_lowercase());
             time.map_or(Cell::Other("a negative time"), Cell::Duration)
         }
-        Data::DateTime(_) | Data::DateTimeIso(_) => Cell::Other(DATE),
+        Data::DateTime(time) => {
+            let (year, month, day, hour, minute, second, _) = time.to_ymd_hms_milli();
+            Cell::date(&format!("{year:04}-{month:02}-{day:02}T{hour:02}:{minute:02}:{second:02}"))
+        }
+        Data::DateTimeIso(time) => Cell::date(time),
         Data::Error(_) => Cell::Other("a formula's error"),
     }
 }

@@ -11,28 +11,76 @@ use baton_gateway::{PEOPLE_MAX, Person, Role, UNITS_MAX, Units};
 use baton_import::{Cell, Column, ColumnsRead, Layout, Lookalike, Row, name_of, read_table};
 use baton_protocol::Name;
 use baton_setup::FileError;
-use chrono::{Datelike, NaiveDate};
+use chrono::{Datelike, NaiveDate, NaiveTime, Timelike};
 
-use crate::{order::Subject, parse};
+use crate::order::Subject;
 
-/// Were such a column not read, its tokens would last for longer than was meant.
-const LIKE_EXPIRES: Lookalike = Lookalike {
-    name: |name| ["expir", "until", "valid", "end_", "_end"].iter().any(|it| name.contains(it)),
-    cell: |cell| !cell.is_missing(),
-    unnamed_cell: |_| false,
-    advice: "if this is when the token ends, name the column expires. If not, add a column expires",
-};
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// Columns that say only who somebody is. Any other may have been meant to limit them, as `Access`, `Ends`
+/// or `Active` would be.
+const HARMLESS: &[&str] = &[
+    "address",
+    "agency",
+    "badge",
+    "brigade",
+    "call_sign",
+    "callsign",
+    "crew",
+    "department",
+    "e_mail",
+    "email",
+    "email_address",
+    "first_name",
+    "id",
+    "index",
+    "index_level_0",
+    "job_title",
+    "last_name",
+    "mobile",
+    "no",
+    "number",
+    "organisation",
+    "organization",
+    "phone",
+    "phone_number",
+    "radio",
+    "rank",
+    "station",
+    "surname",
+    "team",
+    "telephone",
+    "unnamed_0",
+];
+/// A column whose name begins with one of these is for its readers alone.
+const REMARKS: [&str; 3] = ["note", "comment", "remark"];
 
 const LAYOUT: Layout = Layout {
     columns: &[
         Column::new("name").or(&["person", "full_name"]).label(),
         Column::new("role"),
         Column::new("units").or(&["unit"]).label(),
-        Column::new("expires").or(&["expiry"]).text().beware_of(LIKE_EXPIRES),
+        Column::new("expires").or(&["expiry"]).text(),
     ],
     needs: &[&["name", "role"], &["name", "units"]],
-    is_row: |row| row.has("name") && role_named(&row.peek("role")).is_some(),
+    is_row: |row| match row.has("role") {
+        true => row.has("name") && role_named(&row.peek("role")).is_some(),
+        false => row.has("name") && row.has("units"),
+    },
+    others: Some(Lookalike {
+        name: |name| !HARMLESS.contains(&name) && !REMARKS.iter().any(|it| name.starts_with(it)),
+        cell: |cell| !cell.is_missing(),
+        unnamed_cell: |cell| !cell.is_missing(),
+        advice: "this column is not understood, and may have been meant to limit somebody. Name it \
+                 role, units or expires if it is that. If not, delete it, or begin its name with Note",
+    }),
 };
+
+/// A person as they were given. Without an expiry, theirs has yet to be filled in.
+pub struct Given {
+    pub person: Person,
+    pub expires: Option<SystemTime>,
+}
 
 pub struct Terms<'a> {
     pub name: &'a str,
@@ -40,20 +88,15 @@ pub struct Terms<'a> {
     pub units: &'a str,
 }
 
-/// `expiry_of` is asked about each name whose row gives none.
-pub fn read_people(
-    path: &Path,
-    expiry_of: impl Fn(&str) -> SystemTime,
-) -> Result<(Vec<Person>, ColumnsRead), FileError> {
+pub fn read_people(path: &Path, now: SystemTime) -> Result<(Vec<Given>, ColumnsRead), FileError> {
     let (mut people, mut names) = (Vec::new(), BTreeSet::new());
     let columns = read_table(path, &LAYOUT, |row| {
         let expires = match &*given(row, "expires")? {
             "" => None,
-            text => Some(expiry(text).map_err(|why| format!("expires: {why}"))?),
+            text => Some(expiry(text, now).map_err(|why| format!("expires: {why}"))?),
         };
         let (name, role, units) = (&name_of(row)?, &given(row, "role")?, &given(row, "units")?);
-        let person =
-            Terms { name, role, units }.until(|name| expires.unwrap_or_else(|| expiry_of(name)))?;
+        let person = Terms { name, role, units }.person()?;
         if !names.insert(folded(&person.name)) {
             return Err(format!(
                 "name: {name} has a row already. Give each person one, and a name of their own"
@@ -61,7 +104,7 @@ pub fn read_people(
         } else if people.len() == PEOPLE_MAX {
             return Err(format!("there may be {PEOPLE_MAX} people"));
         }
-        people.push(person);
+        people.push(Given { person, expires });
         Ok(())
     })?;
     Ok((people, columns))
@@ -70,6 +113,7 @@ pub fn read_people(
 fn given(row: &Row, column: &str) -> Result<String, String> {
     Ok(match row.cell(column) {
         Cell::List(items) => items.join(","),
+        Cell::Date(date) if column == "expires" => date.clone(),
         Cell::Other(what) => return Err(format!("{column}: it is {what}. Save the table as CSV")),
         cell if cell.is_missing() => String::new(),
         _ => row.text(column)?.into(),
@@ -77,7 +121,8 @@ fn given(row: &Row, column: &str) -> Result<String, String> {
 }
 
 impl Terms<'_> {
-    pub fn until(&self, expiry_of: impl Fn(&str) -> SystemTime) -> Result<Person, String> {
+    /// Their token has expired, until it is given a time.
+    pub fn person(&self) -> Result<Person, String> {
         let name = self.name.parse::<Name>().map_err(|why| format!("name: {why}"))?.to_string();
         if name.starts_with(['=', '+', '-', '@']) {
             return Err(format!("name: a spreadsheet would take {name} for a formula"));
@@ -98,9 +143,7 @@ impl Terms<'_> {
             _ if is_all || units.is_empty() => None,
             _ => return Err("units: they limit only the role command, so leave them out".into()),
         };
-        let expires_unix_s =
-            expiry_of(&name).duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        Ok(Person { name, role, units, expires_unix_s })
+        Ok(Person { name, role, units, expires_unix_s: 0 })
     }
 }
 
@@ -126,26 +169,50 @@ fn units_in(text: &str) -> Result<Units, String> {
     }
 }
 
-pub fn expiry(text: &str) -> Result<SystemTime, String> {
-    let time = parse::time(text).or_else(|_| end_of_day(text))?;
-    if time <= SystemTime::now() { Err(format!("{text} has passed")) } else { Ok(time) }
+pub fn expiry(text: &str, now: SystemTime) -> Result<SystemTime, String> {
+    let unclear = || format!("write {text:.60} as 2027-03-08, 2027-03-08T17:00:00Z or +12h");
+    let time = match text.trim().strip_prefix('+') {
+        Some(wait) if wait.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") => {
+            return Err(format!("{text:.60} could be minutes or months: write min or months"));
+        }
+        Some(wait) => {
+            let wait = humantime::parse_duration(&wait.to_lowercase()).ok();
+            wait.and_then(|it| now.checked_add(it)).ok_or_else(unclear)?
+        }
+        None => {
+            let (day, seconds) = day_and_seconds(text.trim()).ok_or_else(unclear)?;
+            let day = match Vec::from_iter(days_meant_by(day))[..] {
+                [day] => day.to_epoch_days() as u32,
+                [one, other] => {
+                    return Err(format!("{day} could be {one} or {other}: write it so"));
+                }
+                _ => return Err(unclear()),
+            };
+            UNIX_EPOCH + DAY * day + seconds
+        }
+    };
+    if time <= now { Err(format!("{text} has passed")) } else { Ok(time) }
 }
 
-/// In UTC.
-fn end_of_day(text: &str) -> Result<SystemTime, String> {
+/// The text of a day, and the time into it in UTC. With no time, it is the whole day.
+fn day_and_seconds(text: &str) -> Option<(&str, Duration)> {
+    let Some((before, _)) = text.split_once(':') else { return Some((text, DAY)) };
+    let day = before.trim_end_matches(|it: char| it.is_ascii_digit());
+    let time = text[day.len()..].to_uppercase();
+    let bare = ["Z", "UTC", "+00:00"].iter().find_map(|it| time.strip_suffix(it)).unwrap_or(&time);
+    let read = |form| NaiveTime::parse_from_str(bare.trim(), form).ok();
+    let time = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S %p", "%I:%M %p"].into_iter().find_map(read)?;
+    let seconds = Duration::from_secs(time.num_seconds_from_midnight().into());
+    Some((day.strip_suffix(['T', 't']).unwrap_or(day).trim(), seconds))
+}
+
+fn days_meant_by(text: &str) -> BTreeSet<NaiveDate> {
     let spaced = Vec::from_iter(text.split(['-', '/', '.', ',', ' ']).filter(|it| !it.is_empty()));
     let mut orders = vec!["%Y %m %d", "%d %m %Y", "%d %B %Y", "%B %d %Y"];
     // Nobody who writes dots puts the month first.
     orders.extend((!text.contains('.')).then_some("%m %d %Y"));
     let read = |order| NaiveDate::parse_from_str(&spaced.join(" "), order).ok();
-    let days = BTreeSet::from_iter(
-        orders.into_iter().filter_map(read).filter(|it| (1971..=2100).contains(&it.year())),
-    );
-    match Vec::from_iter(days)[..] {
-        [day] => Ok(UNIX_EPOCH + Duration::from_secs(86_400) * (day.to_epoch_days() as u32 + 1)),
-        [one, other] => Err(format!("{text} could be {one} or {other}: write it so")),
-        _ => Err(format!("write {text:.60} as 2027-03-08, 2027-03-08T17:00:00Z or +12h")),
-    }
+    orders.into_iter().filter_map(read).filter(|it| (1971..=9999).contains(&it.year())).collect()
 }
 
 #[cfg(test)]
@@ -153,8 +220,12 @@ mod tests {
     use super::*;
 
     fn terms(role: &str, units: &str) -> Result<(Role, Option<String>), String> {
-        let person = Terms { name: "Ann", role, units }.until(|_| UNIX_EPOCH)?;
+        let person = Terms { name: "Ann", role, units }.person()?;
         Ok((person.role, person.units.map(|it| it.to_string())))
+    }
+
+    fn expiry(text: &str) -> Result<SystemTime, String> {
+        super::expiry(text, SystemTime::now())
     }
 
     #[test]
@@ -174,7 +245,7 @@ mod tests {
         ] {
             assert!(terms(role, units).is_err(), "{role} {units}");
         }
-        assert!(Terms { name: "=1+1", role: "", units: "" }.until(|_| UNIX_EPOCH).is_err());
+        assert!(Terms { name: "=1+1", role: "", units: "" }.person().is_err());
     }
 
     #[test]
@@ -186,5 +257,33 @@ mod tests {
             assert_eq!(expiry(day).unwrap(), expiry("2099-03-28").unwrap(), "{day}");
         }
         assert!(["01/02/2099", "2001-01-01", "now", "7"].iter().all(|it| expiry(it).is_err()));
+    }
+
+    #[test]
+    fn a_time_may_follow_any_spelling_of_a_day_but_be_in_no_other_zone() {
+        let due = UNIX_EPOCH + Duration::from_secs(7_265_610_000);
+        for time in [
+            "2200-03-28T17:00:00Z",
+            "2200-03-28t17:00:00.000z",
+            "2200-03-28 17:00:00+00:00",
+            "28/03/2200 17:00",
+            "March 28, 2200 5:00 PM",
+            "28 MAR 2200 17:00 UTC",
+        ] {
+            assert_eq!(expiry(time), Ok(due), "{time}");
+        }
+        for time in ["2200-03-28T17:00:00+10:00", "2200-03-28 17:00 -05:00", "2200-03-28 17:00 EST"]
+        {
+            assert!(expiry(time).is_err(), "{time}");
+        }
+    }
+
+    #[test]
+    fn a_while_is_read_in_any_letter_case_but_a_capital_m_is_unclear() {
+        for (text, seconds) in [("+12H", 43_200), ("+30m", 1_800), ("+1 DAY 30MIN", 88_200)] {
+            let due = UNIX_EPOCH + Duration::from_secs(seconds);
+            assert_eq!(super::expiry(text, UNIX_EPOCH), Ok(due), "{text}");
+        }
+        assert!(["+30M", "+1h30M", "+30 M"].iter().all(|it| expiry(it).is_err()));
     }
 }

@@ -1,0 +1,170 @@
+"""Rights are never guessed: who somebody is, what a table grants them, and when that ends."""
+
+import json
+import os
+import subprocess
+import time
+import zipfile
+from pathlib import Path
+
+import pytest
+
+from conftest import BATON, PATIENCE_S, eventually, lacking
+from test_people import add, admitted, status
+
+
+@pytest.fixture
+def people(tmp_path):
+    (tmp_path / "tokens").mkdir(mode=0o700)
+
+    def run(*arguments):
+        command = [BATON, "people", *arguments, "--tokens", tmp_path / "tokens"]
+        return subprocess.run(
+            command, cwd=tmp_path, capture_output=True, text=True, timeout=PATIENCE_S, check=False
+        )
+
+    def load(text):
+        (tmp_path / "links.csv").unlink(missing_ok=True)
+        (tmp_path / "crews.csv").write_text(text)
+        return run("import", "crews.csv", "links.csv")
+
+    run.load = load
+    run.listed = lambda: {it["name"]: it for it in json.loads(run("--json").stdout)["people"]}
+    return run
+
+
+def test_names_that_only_a_search_would_join_are_two_people(people):
+    assert people.load("name,role\nAnıl Kaya,view\nANIL KAYA,control\n").returncode == 0
+    roles = {name: it["role"] for name, it in people.listed().items()}
+    assert roles == {"Anıl Kaya": "view", "ANIL KAYA": "control"}
+    people("revoke", "anil kaya")
+    assert list(people.listed()) == ["Anıl Kaya"]
+
+
+def test_an_old_list_with_one_name_twice_opens_and_a_revocation_ends_both(people, tmp_path):
+    def entry(name, byte):
+        person = {"name": name, "role": "view", "units": None, "expires_unix_s": 2**32}
+        return {"person": person, "token_blake3": byte * 32}
+
+    old = [entry("ANIL", "01"), entry("Bo", "02"), entry("Anil", "03")]
+    (tmp_path / "tokens/people.json").write_text(json.dumps(old))
+    assert "twice" in people("add", "Anil", "--role", "control").stderr
+    assert [it["role"] for it in people.listed().values()] == ["view"] * 3
+    people("revoke", "Anil")
+    assert list(people.listed()) == ["Bo"]
+
+
+@pytest.mark.parametrize(
+    ("table", "cause"),
+    [
+        ("Name,Roles,Units\nAnn Lee,view,all\n", "Roles: this column is not understood"),
+        ("name,role,Ends\nAnn Lee,control,2099-01-01\n", "Ends: this column"),
+        ("name,role,units,expires,Active\nAnn Lee,control,,+1d,no\n", "Active: this column"),
+        ("name,units,unit\nAnn Lee,all,Engine 7\n", "unit: this column"),
+        ("name,units,\nAnn Lee,all,view\n", "column C: this column"),
+        ("name,units,Notes\nZoe,all,\nname,units,Access\nAnn Lee,all,view\n", "second header"),
+        ("Bo Diaz,Engine 7\nname,units\nZoe Wu,Engine 9\n", "above the columns' names"),
+        ("Ann Lee,\nname,units\nZoe Wu,Engine 9\n", "above the columns' names"),
+        ("Ann Lee,viewer\nname,role\nZoe Wu,view\n", "above the columns' names"),
+        ("NAME,ROLE,EXPIRES\nAnn Lee,CONTROL,+30M\n", "minutes or months"),
+    ],
+)
+def test_a_table_that_is_not_understood_is_refused_with_the_cause(people, table, cause):
+    people("add", "Ann Lee", "--units", "Bus")
+    before, ran = people.listed(), people.load(table)
+    assert (ran.returncode != 0, cause in ran.stderr, people.listed()) == (True, True, before)
+
+
+def write_workbook(path):
+    """Its expiry is a date cell, which counts days from 1900."""
+
+    def texts(*cells):
+        return "".join(f'<c t="inlineStr"><is><t>{it}</t></is></c>' for it in cells)
+
+    kind = "http://schemas.openxmlformats.org/officeDocument/2006/relationships"
+    link = '<Relationships><Relationship Id="a" Type="{}/{}" Target="{}"/></Relationships>'
+    rows = f'<row r="1">{texts("Name", "Units", "Expires")}</row>'
+    rows += f'<row r="2">{texts("Ann Lee", "Engine 7")}<c s="1"><v>109661</v></c></row>'
+    sheets = '<sheets><sheet name="Crews" sheetId="1" r:id="a"/></sheets>'
+    formats = '<cellXfs><xf numFmtId="0"/><xf numFmtId="14"/></cellXfs>'
+    with zipfile.ZipFile(path, "w") as book:
+        book.writestr("_rels/.rels", link.format(kind, "officeDocument", "xl/workbook.xml"))
+        book.writestr(
+            "xl/_rels/workbook.xml.rels", link.format(kind, "worksheet", "worksheets/crews.xml")
+        )
+        book.writestr("xl/workbook.xml", f'<workbook xmlns:r="{kind}">{sheets}</workbook>')
+        book.writestr("xl/styles.xml", f"<styleSheet>{formats}</styleSheet>")
+        book.writestr(
+            "xl/worksheets/crews.xml", f"<worksheet><sheetData>{rows}</sheetData></worksheet>"
+        )
+
+
+def test_an_ordinary_table_loads_as_a_clean_one_does(people, tmp_path):
+    people.load("name,role,units,expires\nAnn Lee,command,Engine 7,2200-03-28\n")
+    clean = people.listed()
+    assert clean["Ann Lee"]["expires"] == "2200-03-29T00:00:00Z"
+    people("revoke", "Ann Lee")
+    people.load(
+        "Day shift;;\r\nPrinted;2027-03-01\r\n\r\nNAME;Role;UNITS;Expiry;E-mail;Notes;Unused\r\n"
+        ";;;;;;\r\nAnn Lee;COMMAND;Engine 7;28.03.2200;ann@example.org;new;\r\n"
+    )
+    assert people.listed() == clean
+    people("revoke", "Ann Lee")
+    write_workbook(tmp_path / "crews.xlsx")
+    people("import", "crews.xlsx", "more.csv")
+    assert people.listed() == clean
+
+
+def test_an_import_that_waits_for_its_table_holds_up_no_revocation(people, tmp_path):
+    people("add", "Ann Lee")
+    os.mkfifo(tmp_path / "slow.csv")
+    command = [BATON, "people", "import", "slow.csv", "links.csv", "--tokens", "tokens"]
+    with subprocess.Popen(command, cwd=tmp_path) as importing:
+        # This returns once the import has opened the table.
+        with open(tmp_path / "slow.csv", "w") as table:
+            assert people("revoke", "Ann Lee").returncode == 0
+            table.write("name,role\n" + "".join(f"Ольга {n},view\n" for n in range(10_000)))
+        assert importing.wait(PATIENCE_S) == 0
+    assert len(people.listed()) == 10_000
+
+
+def test_each_step_prints_json_if_asked(people):
+    added = json.loads(people("add", "Ann Lee", "--json").stdout)
+    assert (added["person"]["role"], "#token=" in added["link"]) == ("view", True)
+    assert json.loads(people("revoke", " ann  lee", "--json").stdout) == {"revoked": "Ann Lee"}
+
+
+def test_a_unit_in_capitals_is_one_unit(world):
+    gateway = world.gateway()
+    kir, other = (gateway.spawn("vehicle", 50, 50, name=name) for name in ["kir", "kır"])
+    token = add(world, gateway, "Crew", "--units", "KIR")
+    codes = [status(gateway, token, "/v1/command", {"retire": {"id": it}}) for it in (kir, other)]
+    assert codes == [200, 403]
+
+
+@pytest.mark.parametrize("error_s", [-3600, 3600])
+def test_a_token_ends_by_the_servers_time_whatever_the_gateways_clock_says(
+    world, tmp_path, monkeypatch, error_s
+):
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+    if not library:
+        lacking("libfaketime is not installed")
+    tokens = {}
+    for name, expires in [("Gone", "+2s"), ("Stays", "+30min")]:
+        link = world.run("people", "add", name, "--expires", expires, "--tokens", tmp_path)
+        tokens[name] = link.strip().partition("#token=")[2]
+    time.sleep(2)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("FAKETIME", f"{error_s:+}")
+    monkeypatch.setenv("FAKETIME_FORCE_MONOTONIC_FIX", "0")
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    gateway = world.gateway("--tokens", tmp_path)
+    assert status(gateway, tokens["Gone"]) == 401
+    admitted(gateway, tokens["Stays"])
+
+    def ends_in_half_an_hour():
+        world.run("people", "add", "Stays", "--expires", "+30min", "--tokens", tmp_path)
+        listed = json.loads((tmp_path / "people.json").read_text())
+        return abs(listed[1]["person"]["expires_unix_s"] - time.time() - 1800) < PATIENCE_S
+
+    eventually(ends_in_half_an_hour, "a while to count from the servers' time")
