@@ -52,7 +52,7 @@ A second run got 0.39 cores for the bridge, where it needs 0.66. It fell 30 s be
 
 ## Not built
 
-`.p12` files are not read, nor TAK's protobuf, nor a server without TLS. A label does not follow a change of callsign. No phone, no official TAK Server and no commercial DIS simulator was tried.
+`.p12` files are not read, nor TAK's protobuf, nor a server without TLS. No phone, no official TAK Server and no commercial DIS simulator was tried.
 
 ## The finer rules at format 10
 

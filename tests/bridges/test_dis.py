@@ -120,6 +120,22 @@ def test_a_simulators_entities_come_in_and_follow_the_clock(make_world, simulato
     eventually(lambda: by_key(gateway).keys() == {"dis/17:23:1"}, "two to go")
 
 
+def test_an_entity_follows_its_sources_name_and_kind_through_a_restart_too(make_world, simulator):
+    world = make_world("--grid", "1x1")
+    gateway, bridge = world.gateway(), Bridge(world, "dis", "--listen", "127.0.0.1:0")
+
+    def shown_as(kind, name, domain):
+        simulator.beats = {tanker(1, domain=domain, marking=name): bridge.address}
+        return entity(gateway, "dis/17:23:1", lambda it: (it["kind"], it["name"]) == (kind, name))
+
+    first = shown_as("vehicle", "Engine 7", domain=1)
+    assert shown_as("vehicle", "Engine 8", domain=1)["id"] == first["id"]
+    assert shown_as("aircraft", "Helitak 2", domain=2)["type"] != first["type"]
+    bridge.kill()
+    bridge = Bridge(world, "dis", "--listen", "127.0.0.1:0")
+    shown_as("vehicle", "Ambo 3", domain=1)
+
+
 def test_entities_go_out_and_follow_the_clock(make_world, simulator):
     world = make_world()
     gateway = world.gateway()

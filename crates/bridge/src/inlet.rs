@@ -11,7 +11,9 @@ use std::{
 
 use baton_client::{Client, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
-use baton_protocol::{COMMANDS_LIFETIME_TICKS, EntityKey, RegionId, Tick};
+use baton_protocol::{
+    Action, COMMANDS_LIFETIME_TICKS, EntityId, EntityKey, LabelChange, Order, RegionId, Tick,
+};
 use tokio::{
     task::block_in_place,
     time::{sleep, timeout},
@@ -34,7 +36,7 @@ const RETRY: Duration = Duration::from_secs(1);
 const RETRY_REJECTED: Duration = Duration::from_secs(5);
 /// By now the last reports of an earlier bridge have made their entities.
 const ADOPTION_DELAY: Duration = Duration::from_secs(3);
-/// A search for tags reads all of the agency's entities, so it takes this share of the time at most.
+/// A search for labels reads all of the agency's entities, so it takes this share of the time at most.
 const RESTS_PER_SEARCH: u32 = 10;
 
 pub struct Inlet {
@@ -76,9 +78,9 @@ impl Inlet {
         });
         if inlet.memory.is_some() {
             tokio::spawn(inlet.clone().keep_saving());
-            tokio::spawn(inlet.clone().keep_tagging());
             tokio::spawn(inlet.clone().outlast_earlier_tags());
         }
+        tokio::spawn(inlet.clone().keep_labelling());
         tokio::spawn(inlet.clone().watch_for_stalls());
         tokio::spawn(inlet.clone().keep_reporting());
         tokio::spawn(inlet.clone().adopt_leftovers(grace));
@@ -238,12 +240,15 @@ impl Inlet {
         saved.inspect_err(|error| tracing::error!(%error, "the memory cannot be saved")).is_ok()
     }
 
-    async fn keep_tagging(self: Arc<Self>) {
+    /// A report gives a kind and a label only to a new entity.
+    async fn keep_labelling(self: Arc<Self>) {
+        let is_tak = self.memory.is_some();
         let ours = Selection::of_own_agency(self.gateway.clone(), self.client.clone());
         let mut rest = RETRY;
         loop {
             sleep(rest).await;
-            if !lock(&self.stopwatch).is_running() || !lock(&self.tracks).has_tags_due() {
+            let keys = lock(&self.tracks).labels_due(is_tak);
+            if !lock(&self.stopwatch).is_running() || keys.is_empty() {
                 continue;
             }
             let began = Instant::now();
@@ -253,9 +258,14 @@ impl Inlet {
             for seen in present.entities.iter().filter(|it| !present.is_behind(it.region, it.tick))
             {
                 let (id, extras) = (seen.entity.id, &seen.entity.extras);
-                if let Some(key) = extras.key.clone().filter(|it| it.starts_with(&self.prefix))
-                    && let Some(wanted) = lock(&self.tracks).retag(&key, &extras.label.tags)
-                {
+                let Some(key) = extras.key.clone().filter(|it| keys.contains(it)) else {
+                    continue;
+                };
+                let (now, mut tracks) = (self.now(), lock(&self.tracks));
+                if let Some(change) = tracks.relabel(&key, (seen.entity.kind, &extras.label), now) {
+                    tokio::spawn(self.clone().relabel(key.clone(), id, change));
+                }
+                if is_tak && let Some(wanted) = tracks.retag(&key, &extras.label.tags) {
                     let retag = Retag { key, id, read: extras.label.tags.clone(), wanted };
                     due.entry((seen.region, seen.tick)).or_default().push(retag);
                 }
@@ -269,6 +279,19 @@ impl Inlet {
     async fn outlast_earlier_tags(self: Arc<Self>) {
         outlast_earlier_lists(|| self.client.time()).await;
         lock(&self.tracks).check_tags_again();
+    }
+
+    async fn relabel(self: Arc<Self>, key: EntityKey, id: EntityId, change: LabelChange) {
+        let answer = match self.client.send(Order::Entity(id, Action::Label(change.into()))) {
+            Ok((_, reply)) => reply.await.ok().filter(|answer| answer.result.is_ok()),
+            Err(_) => None,
+        };
+        match &answer {
+            // The next search must see this change.
+            Some(answer) => self.client.note_answer(answer.tick),
+            None => sleep(RETRY_REJECTED).await,
+        }
+        lock(&self.tracks).on_relabelled(&key, answer.is_some());
     }
 
     async fn tag(self: Arc<Self>, read_at: (RegionId, Tick), retags: Vec<Retag>) {

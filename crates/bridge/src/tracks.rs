@@ -6,7 +6,7 @@
 //! clock's speed, and nothing ages while the clock stands still.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     mem,
     sync::Arc,
     time::{Duration, Instant},
@@ -15,8 +15,8 @@ use std::{
 use baton_client::{KeyRow, Statement};
 use baton_gateway::Beat;
 use baton_protocol::{
-    Attributes, COAST_SECONDS, EntityKey, Fix, Point, PositionReport, SPEED_MAX, Tags, Tick,
-    Velocity, World,
+    Attributes, COAST_SECONDS, EntityKey, Fix, Kind, Label, LabelChange, Point, PositionReport,
+    SPEED_MAX, Tags, Tick, Velocity, World,
 };
 use baton_setup::{Projection, centidegrees, metres, millimetres};
 
@@ -61,6 +61,10 @@ struct Track {
     /// When that came, if it was left unread and has yet to be aged for that.
     waited_since: Option<Instant>,
     doubt: Doubt,
+    /// Its entity may have another kind, name or type than its source now gives it.
+    is_relabel_due: bool,
+    /// A command for that is under way.
+    is_being_relabelled: bool,
     /// Whether the world has confirmed one of its positions.
     has_entity: bool,
     /// Its entity has yet to go. A later sighting waits for that, and so gets a new one.
@@ -123,6 +127,9 @@ impl Tracks {
                 Err(why) => return Err(why),
             },
         };
+        let known = self.all.get(&key).and_then(|it| it.sighting.as_ref());
+        let known = known.map(|(seen, _)| (seen.kind, seen.label.clone()));
+        let known = known.or_else(|| self.order.events(&key)?.kind_and_label());
         let arrival = self.order.take(&key, stamp, live.as_ref(), now);
         // A source may have any number of things elsewhere, and tell of each every few seconds.
         let may_be_left = !self.has_adopted_all && outcome != Err(Dropped::OutsideTheWorld);
@@ -132,6 +139,11 @@ impl Tracks {
             let may_have_a_tag = event.is_some() && !self.has_adopted_all;
             let doubt = if may_have_a_tag { Doubt::unknown() } else { Doubt::default() };
             let track = self.all.entry(key).or_insert(Track { doubt, ..Track::default() });
+            // Only a change counts, so that a name which somebody has given the entity stays.
+            track.is_relabel_due |= match known {
+                Some((kind, label)) => kind != seen.kind || label != seen.label,
+                None => track.has_entity || !self.has_adopted_all,
+            };
             track.see(Sighting { a_second_on, lifetime, ..seen }, now);
             track.doubt.set(arrival != Arrival::Live);
         } else if is_followed || (has_room && may_be_left) {
@@ -324,9 +336,44 @@ impl Tracks {
         self.all.values_mut().for_each(|track| track.doubt.check_again());
     }
 
-    /// Whether any thing's entity may have the tag `unconfirmed` wrongly, or lack it.
-    pub fn has_tags_due(&self) -> bool {
-        self.all.values().any(|track| track.is_tag_due(self.is_disk_failing))
+    /// The things whose entities may be labelled wrongly, and that have no command under way. So a search
+    /// that begins now shows what each of their commands did.
+    pub fn labels_due(&self, has_tags: bool) -> HashSet<EntityKey> {
+        let is_due = |it: &Track| {
+            let is_idle = !it.is_being_relabelled && !it.doubt.is_being_told();
+            let is_tag_due = has_tags && it.is_tag_due(self.is_disk_failing);
+            is_idle && (is_tag_due || it.awaits_relabel() && !self.is_disk_failing)
+        };
+        self.all.iter().filter(|(_, track)| is_due(track)).map(|(key, _)| key.clone()).collect()
+    }
+
+    /// What gives this key's entity its source's name and type. One of another kind is replaced. Call
+    /// [`Self::on_relabelled`] after any change.
+    pub fn relabel(
+        &mut self,
+        key: &EntityKey,
+        (kind, label): (Kind, &Label),
+        now: Duration,
+    ) -> Option<LabelChange> {
+        let track =
+            self.all.get_mut(key).filter(|it| it.awaits_relabel() && !self.is_disk_failing)?;
+        track.is_relabel_due = false;
+        let (seen, _) = track.sighting.as_ref()?;
+        if seen.kind != kind {
+            (track.owes_removal, track.has_entity, track.due) = (true, false, Some(now));
+            return None;
+        }
+        let name = (seen.label.name != label.name).then(|| seen.label.name.clone());
+        let r#type = (seen.label.r#type != label.r#type).then(|| seen.label.r#type.clone());
+        track.is_being_relabelled = name.is_some() || r#type.is_some();
+        track.is_being_relabelled.then(|| LabelChange { name, r#type, ..LabelChange::default() })
+    }
+
+    pub fn on_relabelled(&mut self, key: &EntityKey, has_succeeded: bool) {
+        if let Some(track) = self.all.get_mut(key) {
+            track.is_being_relabelled = false;
+            track.is_relabel_due |= !has_succeeded;
+        }
     }
 
     /// What the tags of this key's entity must become, if they are wrong.
@@ -350,6 +397,10 @@ impl Track {
     /// Its entity would go on by the exercise's time, which may be slower.
     fn has_coasted(&self, now: Duration) -> bool {
         self.sighting.as_ref().is_some_and(|(seen, heard)| now + seen.age > *heard + COAST)
+    }
+
+    fn awaits_relabel(&self) -> bool {
+        self.has_entity && self.is_relabel_due && !self.is_being_relabelled
     }
 
     /// While the disk fails, an entity that is to go stays too.

@@ -44,6 +44,10 @@ impl Doubt {
         self.is_due = true;
     }
 
+    pub fn is_being_told(&self) -> bool {
+        self.is_being_told
+    }
+
     pub fn awaits_telling(&self) -> bool {
         self.is_due && !self.is_being_told
     }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Kind, LabelParts};
+use baton_protocol::{Kind, Label, LabelParts};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Act, EventStamp, Sighting};
@@ -117,6 +117,10 @@ impl Events {
         let (lifetime, age) = (Duration::from_micros(stale_us.abs_diff(now_us)), Duration::ZERO);
         let label = label.into();
         Some(Sighting { at, a_second_on: at, altitude_m, heading_deg, kind, label, lifetime, age })
+    }
+
+    pub fn kind_and_label(&self) -> Option<(Kind, Label)> {
+        self.place.as_ref().map(|it| (it.kind, it.label.clone().into()))
     }
 
     pub fn came_us(&self) -> Option<i64> {

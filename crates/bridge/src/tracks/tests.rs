@@ -2,7 +2,9 @@ use std::time::{Duration, Instant};
 
 use baton_client::{KeyRow, Statement};
 use baton_gateway::Beat;
-use baton_protocol::{EntityKey, Kind, Label, Point, Tags, Tick, decode, encode, testing::Fixture};
+use baton_protocol::{
+    EntityKey, Kind, Label, LabelParts, Point, Tags, Tick, decode, encode, testing::Fixture,
+};
 use baton_setup::Projection;
 
 use super::{TRACKS_MAX, Tracks, tick_of};
@@ -615,7 +617,7 @@ fn an_entitys_tag_follows_the_doubt_by_one_command_at_a_time_and_other_tags_stay
     assert!(is_taken(&mut tracks, Act::Mark, (100, 100, LIVE)));
     let row = rows(&mut tracks, 100).remove(0);
     confirm(&mut tracks, &row);
-    assert!(!tracks.has_tags_due());
+    assert!(tracks.labels_due(true).is_empty());
 
     tracks.doubt_all();
     assert!(!is_taken(&mut tracks, Act::Mark, (100, 110, LIVE)));
@@ -624,12 +626,12 @@ fn an_entitys_tag_follows_the_doubt_by_one_command_at_a_time_and_other_tags_stay
         if has_succeeded {
             assert!(is_taken(&mut tracks, Act::Mark, (120, 120, LIVE)));
         }
-        assert!(!tracks.has_tags_due());
+        assert!(tracks.labels_due(true).is_empty());
         tracks.on_retagged(&key(), if has_succeeded { Told::Done } else { Told::Failed });
     }
     assert_eq!(tracks.retag(&key(), &tagged), Some(plain.clone()));
     tracks.on_retagged(&key(), Told::Done);
-    assert!(!tracks.has_tags_due());
+    assert!(tracks.labels_due(true).is_empty());
     // An earlier bridge's command has come late.
     tracks.check_tags_again();
     assert_eq!(tracks.retag(&key(), &tagged), Some(plain));
@@ -663,5 +665,24 @@ fn erased_tags_are_given_back_unless_somebody_has_given_others_since() {
         }
         tracks.check_tags_again();
         assert_eq!(tracks.retag(&key(), &list("unconfirmed")), None);
+    }
+}
+
+#[test]
+fn a_name_that_somebody_gave_stays_until_the_source_changes_its_own() {
+    let named =
+        |name: &str| Label::from(LabelParts { name: name.parse().ok(), ..Default::default() });
+    let mut tracks = tracks();
+    tracks.finish_adopting();
+    for (tick, name, is_renamed) in
+        [(0, "A", false), (1, "A", false), (2, "B", true), (3, "B", false)]
+    {
+        let seen = Sighting { label: named(name), ..sighting(&tracks, 20) };
+        tracks.hear(key(), stamp(tick.into()), Some(seen), tick * SECOND).unwrap();
+        let row = rows(&mut tracks, tick).remove(0);
+        confirm(&mut tracks, &row);
+        let change = tracks.relabel(&key(), (Kind::Aircraft, &named("Ours")), tick * SECOND);
+        assert_eq!(change.and_then(|it| it.name), is_renamed.then(|| name.parse().ok()), "{tick}");
+        tracks.on_relabelled(&key(), true);
     }
 }
