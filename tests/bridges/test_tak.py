@@ -575,6 +575,29 @@ def test_a_track_goes_on_from_a_resume_that_the_bridge_has_missed(
         assert truck["x_m"] - mark["x_m"] == approx(10 * run_s(gateway, truck, paused_s), abs=30)
 
 
+@pytest.mark.parametrize(
+    "is_restarted",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="known issue B3162"))],
+)
+def test_a_shape_that_is_erased_while_there_is_no_link_leaves_the_phones(
+    make_world, taky, loop, is_restarted
+):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "out")
+    line = {"type": "LineString", "coordinates": [[LON, LAT], [LON + 0.001, LAT]]}
+    gateway.json("/v1/shapes?name=Ford", line)
+    uid = phone.next("Ford").get("uid")
+    taky.kill()
+    eventually(lambda: "there is no link" in bridge.log.read_text(), "the link to break")
+    world.run("send", "erase", "Ford")
+    if is_restarted:
+        bridge.kill()
+        taky.bridge(world, "--only", "out")
+    taky.start()
+    phone = Phone(taky, loop)
+    phone.run(phone.reader.readuntil(f'uid="{uid}.erased"'.encode()))
+
+
 def test_each_direction_can_be_had_alone(make_world, taky, loop):
     world, phone = make_world(), Phone(taky, loop)
     gateway = world.gateway()

@@ -4,6 +4,7 @@
 //! it comes to grey out an entity that has been retired, or whose region has stopped.
 
 mod drawings;
+mod erased;
 mod events;
 mod symbols;
 
@@ -18,7 +19,8 @@ use baton_client::Time;
 use baton_protocol::{AgencyId, World};
 use baton_setup::metres;
 use baton_shapes::Choice;
-use drawings::Drawings;
+use drawings::{Drawings, deletion};
+use erased::Erased;
 pub use events::UID_PREFIX;
 use futures_util::{Stream, StreamExt, stream};
 pub use symbols::for_type;
@@ -42,6 +44,8 @@ use crate::{
 };
 
 const ROUND: Duration = Duration::from_secs(2);
+/// Deletions are sent again after so many rounds.
+const DELETION_ROUNDS: u32 = 15;
 /// A client that takes this long over a handshake or a round is dropped.
 const CLIENT_TIME: Duration = Duration::from_secs(30);
 /// The most clients at once where they need no certificate, and so may be anyone.
@@ -52,11 +56,12 @@ const PROLOGUE: &str = r#"<?xml version="1.0" encoding="UTF-8" standalone="yes"?
 #[derive(Clone)]
 pub struct Feed {
     selection: Selection,
+    erased: Arc<Erased>,
 }
 
 impl From<Selection> for Feed {
     fn from(selection: Selection) -> Self {
-        Self { selection }
+        Self { selection, erased: Arc::default() }
     }
 }
 
@@ -129,13 +134,24 @@ impl Feed {
     }
 
     /// A stream has nothing round its events, so a sample is marked by one more.
-    async fn marked_round(&self, drawings: &mut Drawings) -> Result<String> {
+    async fn marked_round(
+        &self,
+        (drawings, rounds_to_deletions): &mut (Drawings, u32),
+    ) -> Result<String> {
         let (mut round, present) = self.round(drawings).await?;
+        let now_us = self.selection.vantage().time().unix_us;
+        let gone = self.erased.beside(drawings.uids(), now_us);
+        *rounds_to_deletions = rounds_to_deletions.saturating_sub(1);
+        // A shape may be missing only because its region is not heard from.
+        if *rounds_to_deletions == 0 && present.stale.is_empty() {
+            *rounds_to_deletions = DELETION_ROUNDS;
+            round.extend(gone.iter().map(|uid| deletion(uid, now_us)));
+        }
         self.selection.log_sampling(&present, "a Cursor-on-Target feed");
         if present.passed > self.selection.limit {
             let (vantage, area) = (self.selection.vantage(), self.selection.question.filter.area);
             let counts = (present.entities.len(), present.passed);
-            round += &events::sample_notice(vantage.world(), area, counts, vantage.time().unix_us);
+            round += &events::sample_notice(vantage.world(), area, counts, now_us);
         }
         Ok(round)
     }
@@ -167,7 +183,7 @@ impl Feed {
     /// Yields a round of events every `ROUND`. A slow reader gets fewer rounds, each of them current.
     fn bare_rounds(self) -> impl Stream<Item = String> {
         let rounds = stream::unfold(
-            (self, Drawings::default(), Duration::ZERO),
+            (self, Default::default(), Duration::ZERO),
             async |(feed, mut drawings, pause)| {
                 tokio::time::sleep(pause).await;
                 let round = feed.marked_round(&mut drawings).await;

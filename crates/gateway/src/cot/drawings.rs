@@ -48,6 +48,10 @@ impl Drawings {
         events.extend(former.keys().map(|uid| deletion(uid, now_us)));
         events
     }
+
+    pub fn uids(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str)
+    }
 }
 
 /// One agency's, each by its number in its shape. Every shape's first comes before any's second.
@@ -99,7 +103,7 @@ fn outline(
     event(uid, "u-d-f", now_us..now_us + REPEAT_US + STALE_US, (path[0], None), &detail)
 }
 
-fn deletion(uid: &str, now_us: i64) -> String {
+pub fn deletion(uid: &str, now_us: i64) -> String {
     let detail = format!("<link uid=\"{uid}\" relation=\"none\" type=\"u-d-f\"/><__forcedelete/>");
     event(&format!("{uid}.erased"), "t-x-d-d", now_us..now_us + STALE_US, ([0.0; 2], None), &detail)
 }
