@@ -11,11 +11,11 @@ use baton_gateway::{PEOPLE_MAX, Person, Role, UNITS_MAX, Units};
 use baton_import::{Cell, Column, ColumnsRead, Layout, Lookalike, Row, name_of, read_table};
 use baton_protocol::Name;
 use baton_setup::FileError;
-use chrono::{Datelike, NaiveDate, NaiveTime, Timelike};
+use chrono::{Datelike, FixedOffset, NaiveDate, NaiveTime, Timelike};
 
 use crate::order::Subject;
 
-const DAY: Duration = Duration::from_secs(86_400);
+const DAY_S: i64 = 86_400;
 
 /// Columns that say only who somebody is. Any other may have been meant to limit them, as `Access`, `Ends`
 /// or `Active` would be.
@@ -182,27 +182,32 @@ pub fn expiry(text: &str, now: SystemTime) -> Result<SystemTime, String> {
         None => {
             let (day, seconds) = day_and_seconds(text.trim()).ok_or_else(unclear)?;
             let day = match Vec::from_iter(days_meant_by(day))[..] {
-                [day] => day.to_epoch_days() as u32,
+                [day] => i64::from(day.to_epoch_days()),
                 [one, other] => {
                     return Err(format!("{day} could be {one} or {other}: write it so"));
                 }
                 _ => return Err(unclear()),
             };
-            UNIX_EPOCH + DAY * day + seconds
+            UNIX_EPOCH + Duration::from_secs((day * DAY_S + seconds).unsigned_abs())
         }
     };
     if time <= now { Err(format!("{text} has passed")) } else { Ok(time) }
 }
 
-/// The text of a day, and the time into it in UTC. With no time, it is the whole day.
-fn day_and_seconds(text: &str) -> Option<(&str, Duration)> {
-    let Some((before, _)) = text.split_once(':') else { return Some((text, DAY)) };
+/// The text of a day, and the seconds since it began in UTC. With no time, it is the whole day.
+fn day_and_seconds(text: &str) -> Option<(&str, i64)> {
+    let Some((before, _)) = text.split_once(':') else { return Some((text, DAY_S)) };
     let day = before.trim_end_matches(|it: char| it.is_ascii_digit());
     let time = text[day.len()..].to_uppercase();
-    let bare = ["Z", "UTC", "+00:00"].iter().find_map(|it| time.strip_suffix(it)).unwrap_or(&time);
+    let (time, zone) = time.split_at(time.find(['+', '-']).unwrap_or(time.len()));
+    let ahead_s = match zone {
+        "" => 0,
+        _ => zone.parse::<FixedOffset>().ok()?.local_minus_utc(),
+    };
+    let bare = ["Z", "UTC"].iter().find_map(|it| time.strip_suffix(it)).unwrap_or(time);
     let read = |form| NaiveTime::parse_from_str(bare.trim(), form).ok();
     let time = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S %p", "%I:%M %p"].into_iter().find_map(read)?;
-    let seconds = Duration::from_secs(time.num_seconds_from_midnight().into());
+    let seconds = i64::from(time.num_seconds_from_midnight()) - i64::from(ahead_s);
     Some((day.strip_suffix(['T', 't']).unwrap_or(day).trim(), seconds))
 }
 
@@ -260,22 +265,21 @@ mod tests {
     }
 
     #[test]
-    fn a_time_may_follow_any_spelling_of_a_day_but_be_in_no_other_zone() {
+    fn a_time_may_follow_any_spelling_of_a_day_and_its_zone_is_never_dropped() {
         let due = UNIX_EPOCH + Duration::from_secs(7_265_610_000);
         for time in [
             "2200-03-28T17:00:00Z",
             "2200-03-28t17:00:00.000z",
             "2200-03-28 17:00:00+00:00",
             "28/03/2200 17:00",
+            "2200-03-29T03:00:00+1000",
+            "2200-03-28 12:00 -05:00",
             "March 28, 2200 5:00 PM",
             "28 MAR 2200 17:00 UTC",
         ] {
             assert_eq!(expiry(time), Ok(due), "{time}");
         }
-        for time in ["2200-03-28T17:00:00+10:00", "2200-03-28 17:00 -05:00", "2200-03-28 17:00 EST"]
-        {
-            assert!(expiry(time).is_err(), "{time}");
-        }
+        assert!(expiry("2200-03-28 17:00 EST").is_err());
     }
 
     #[test]
