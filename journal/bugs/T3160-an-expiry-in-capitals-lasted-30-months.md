@@ -8,7 +8,7 @@
 
 **Cause.** The library reads `M` as months. Days were taken only up to 2100, and times only as RFC 3339.
 
-**Fix.** A while is read in any letter case, but a bare `M` is refused as unclear. A day may be any up to 9999, in any spelling, with or without a time and its offset. Every step prints JSON if asked.
+**Fix.** A while is read in any letter case, but a bare `M` is refused as unclear, in `--at` and `--start` too. A day may be any up to 9999, in any spelling, with or without a time and its offset. Every step prints JSON if asked.
 
 **Cost.** `+6M` must be written `+6months`.
 

@@ -52,13 +52,21 @@ pub fn seconds(text: &str) -> Result<Duration, &'static str> {
 
 /// A time in UTC, or `now`, or a while from now.
 pub fn time(text: &str) -> Result<SystemTime, &'static str> {
-    let from_now = |wait| SystemTime::now().checked_add(humantime::parse_duration(wait).ok()?);
     match text.strip_prefix('+') {
         _ if text == "now" => Some(SystemTime::now()),
-        Some(wait) => from_now(wait),
+        Some(rest) => SystemTime::now().checked_add(wait(rest)?),
         None => utc(text),
     }
     .ok_or("expected a time in UTC, such as 2027-03-01T09:00:00Z, or +5m, or now")
+}
+
+/// A while, in any letter case. The library would read `M` as months.
+pub fn wait(text: &str) -> Result<Duration, &'static str> {
+    if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {
+        return Err("M could be minutes or months: write min or months");
+    }
+    humantime::parse_duration(&text.to_lowercase())
+        .map_err(|_| "expected a while such as +5m or +12h")
 }
 
 /// The library would read some times of other zones as if they were in UTC.

@@ -13,7 +13,7 @@ use baton_protocol::Name;
 use baton_setup::FileError;
 use chrono::{Datelike, FixedOffset, NaiveDate, NaiveTime, Timelike};
 
-use crate::order::Subject;
+use crate::{order::Subject, parse};
 
 const DAY_S: i64 = 86_400;
 
@@ -172,13 +172,7 @@ fn units_in(text: &str) -> Result<Units, String> {
 pub fn expiry(text: &str, now: SystemTime) -> Result<SystemTime, String> {
     let unclear = || format!("write {text:.60} as 2027-03-08, 2027-03-08T17:00:00Z or +12h");
     let time = match text.trim().strip_prefix('+') {
-        Some(wait) if wait.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") => {
-            return Err(format!("{text:.60} could be minutes or months: write min or months"));
-        }
-        Some(wait) => {
-            let wait = humantime::parse_duration(&wait.to_lowercase()).ok();
-            wait.and_then(|it| now.checked_add(it)).ok_or_else(unclear)?
-        }
+        Some(wait) => now.checked_add(parse::wait(wait)?).ok_or_else(unclear)?,
         None => {
             let (day, seconds) = day_and_seconds(text.trim()).ok_or_else(unclear)?;
             let day = match Vec::from_iter(days_meant_by(day))[..] {
@@ -288,6 +282,8 @@ mod tests {
             let due = UNIX_EPOCH + Duration::from_secs(seconds);
             assert_eq!(super::expiry(text, UNIX_EPOCH), Ok(due), "{text}");
         }
-        assert!(["+30M", "+1h30M", "+30 M"].iter().all(|it| expiry(it).is_err()));
+        for text in ["+30M", "+1h30M", "+30 M"] {
+            assert!(expiry(text).is_err() && parse::time(text).is_err(), "{text}");
+        }
     }
 }
