@@ -8,17 +8,21 @@
 //! - **R4, hold.** The lease ends where some region would be further than that beyond all its recorders.
 //! - **R5, halt.** A recorder that calls a region halted counts as being as far behind the clock as the
 //!   region's own header shows it to be behind the region.
+//! - **R6, bequest.** What has been recorded stays known when a recorder leaves, and a recorder signs only for
+//!   ticks that join on to it. An expelled agency's recorder leaves once each of its regions has another.
 
+mod bequests;
 mod filing;
 mod progress;
 mod terms;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bequests::Bequest;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use filing::{FILINGS_MAX, Filing, SignedFiling};
 pub use progress::RecorderProgress;
-pub use terms::{RecorderId, RecorderTerms, RegionSet};
+pub use terms::{Holds, RecorderId, RecorderTerms, RegionSet};
 
 use crate::{AgencyId, Edition, Height, RegionId, Tick, World, encoded_len};
 
@@ -35,8 +39,10 @@ const HOLD_PARTS: u64 = 32;
 /// The time that the next worst region's header has to come in, when a receipt has eased the worst.
 const HEADER_AWAITED_US: u64 = 2_000_000;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Its encoding is beside its bequests.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Recorders {
+    bequests: Vec<Bequest>,
     listed: Vec<ListedRecorder>,
     /// The entry that last dropped one of each agency's. No request from before then counts.
     dropped_at: BTreeMap<AgencyId, Height>,
@@ -86,7 +92,9 @@ impl Recorders {
         filings: impl IntoIterator<Item = &'a SignedFiling>,
     ) -> Self {
         let mut next = self.clone();
-        next.listed.retain(|it| edition.is_member(it.terms.agency));
+        while let Some(index) = next.listed.iter().position(|it| next.must_leave(edition, it)) {
+            next.strike(edition, index);
+        }
         for signed in filings {
             let mut tried = next.clone();
             tried.take(edition, (height, reached), signed);
@@ -99,6 +107,13 @@ impl Recorders {
             }
         }
         next
+    }
+
+    /// R6: only a drop lets servers give up ticks that no recording has, so an expulsion does not.
+    fn must_leave(&self, edition: &Edition, it: &ListedRecorder) -> bool {
+        let is_members = |it: &ListedRecorder| edition.is_member(it.terms.agency);
+        let is_relieved = || it.terms.regions.iter().all(|region| self.of(region).any(is_members));
+        !is_members(it) && (it.named_at.is_none() || !edition.plays_format12() || is_relieved())
     }
 
     fn take(
@@ -133,7 +148,8 @@ impl Recorders {
             Filing::Drop(_) => {
                 listed.opponents.extend(signers);
                 if is_own || are_enough(&listed.opponents) {
-                    self.dropped_at.insert(self.listed.remove(index).terms.agency, height);
+                    let agency = self.strike(edition, index).terms.agency;
+                    self.dropped_at.insert(agency, height);
                 }
             }
             Filing::Receipt(_, progress)
@@ -142,6 +158,7 @@ impl Recorders {
                     && progress.halted.keys().all(|it| listed.terms.regions.contains(*it)) =>
             {
                 listed.progress = Some(listed.progress.as_ref().unwrap_or(progress).join(progress));
+                self.drop_spent_bequests();
             }
             Filing::Receipt(..) => {}
         }
@@ -160,27 +177,20 @@ impl Recorders {
     }
 
     /// R3: servers keep the region's ticks after this one, when it has reached that one.
-    pub fn kept_after(&self, world: &World, region: RegionId, reached: Tick) -> Option<Tick> {
+    pub fn kept_after(&self, holds: Holds, region: RegionId, reached: Tick) -> Option<Tick> {
         let has = |it: &ListedRecorder| Some(it.progress.as_ref()?.of(region));
-        let recorded = self.of(region).filter_map(has).max();
-        let recorded = recorded.or_else(|| self.of(region).filter_map(|it| it.named_at).min())?;
         let awaited = self.of(region).map(|it| {
-            let oldest = reached.minus(it.terms.hold_ticks(world));
+            let oldest = reached.minus(holds.of(&it.terms));
             has(it).or(it.named_at).map_or(oldest, |tick| tick.max(oldest))
         });
-        Some(awaited.fold(recorded, Tick::min))
+        Some(awaited.fold(self.recorded(region)?, Tick::min))
     }
 
     /// R5: how many [parts](HOLD_PARTS) of its hold the best recorder lacks of a region that has played
     /// this tick. It is 0 unless one calls the region halted, since the clock shows as much otherwise.
-    pub(crate) fn parts_unrecorded(
-        &self,
-        world: &World,
-        least_ticks: u32,
-        (region, played): (RegionId, Tick),
-    ) -> u64 {
+    pub(crate) fn parts_unrecorded(&self, holds: Holds, (region, played): (RegionId, Tick)) -> u64 {
         let parts = |it: &ListedRecorder| {
-            let hold = it.terms.hold_ticks(world).max(least_ticks).max(1);
+            let hold = holds.of(&it.terms).max(1);
             HOLD_PARTS * u64::from(played.since(it.tick_in(region))) / u64::from(hold)
         };
         let is_called_halted = self.of(region).any(|it| it.tick_in(region) < it.tick());
@@ -194,11 +204,10 @@ impl Recorders {
     /// R5: keeps the worst of what these regions are proven to have played, and what was proven before.
     pub(crate) fn note_played(
         &mut self,
-        world: &World,
-        least_ticks: u32,
+        holds: Holds,
         played: impl Iterator<Item = (RegionId, Tick)>,
     ) {
-        let parts = |it: &(RegionId, Tick)| self.parts_unrecorded(world, least_ticks, *it);
+        let parts = |it: &(RegionId, Tick)| self.parts_unrecorded(holds, *it);
         let all = played.chain([self.unrecorded]).filter(|it| parts(it) > 0);
         self.unrecorded = all.max_by_key(|it| (parts(it), it.1)).unwrap_or_default();
     }
@@ -208,15 +217,15 @@ impl Recorders {
     pub(crate) fn note_easing(
         &mut self,
         world: &World,
-        least_ticks: u32,
+        holds: Holds,
         last: &Self,
         (reached, time_us): (Tick, i64),
     ) {
-        let worst = |it: &Self| it.parts_unrecorded(world, least_ticks, it.unrecorded);
+        let worst = |it: &Self| it.parts_unrecorded(holds, it.unrecorded);
         let halted = || self.named().flat_map(|it| &it.progress).flat_map(|it| it.halted.keys());
         let is_another_halted = halted().any(|region| *region != last.unrecorded.0);
         if is_another_halted && worst(self) < worst(last) {
-            let limit = last.proven_limit(world, least_ticks, reached);
+            let limit = last.proven_limit(world, holds, reached);
             self.eased = (time_us, limit.unwrap_or(Tick::NEVER));
         } else if self.eased.0.abs_diff(time_us) >= HEADER_AWAITED_US {
             self.eased = Default::default();
@@ -236,35 +245,35 @@ impl Recorders {
         }
     }
 
-    /// R4: the last tick that may be leased, if no hold is taken to be shorter than `least_ticks`.
-    pub(crate) fn limit(&self, world: &World, least_ticks: u32, reached: Tick) -> Option<Tick> {
-        let limit = self.proven_limit(world, least_ticks, reached)?;
+    /// R4: the last tick that may be leased.
+    pub(crate) fn limit(&self, world: &World, holds: Holds, reached: Tick) -> Option<Tick> {
+        let limit = self.proven_limit(world, holds, reached)?;
         Some(if self.awaits_header() { limit.min(self.eased.1) } else { limit })
     }
 
     /// The same by the receipts and the header that the entry has.
-    fn proven_limit(&self, world: &World, least_ticks: u32, reached: Tick) -> Option<Tick> {
+    fn proven_limit(&self, world: &World, holds: Holds, reached: Tick) -> Option<Tick> {
         let allows = |it: &ListedRecorder, region| {
-            self.counted_from(it, region, reached).plus(it.terms.hold_ticks(world).max(least_ticks))
+            self.counted_from(it, region, reached).plus(holds.of(&it.terms))
         };
         let best = |region| self.of(region).map(|it| allows(it, region)).max();
         world.region_ids().filter_map(best).min()
     }
 
     /// Whether some region has recorders, and all of them are at risk in it.
-    pub(crate) fn will_hold(&self, world: &World, reached: Tick) -> bool {
+    pub(crate) fn will_hold(&self, world: &World, holds: Holds, reached: Tick) -> bool {
         world.region_ids().any(|region| {
-            let is_at_risk = |it| self.is_at_risk_in(world, it, region, reached);
+            let is_at_risk = |it| self.is_at_risk_in(holds, it, region, reached);
             self.of(region).map(is_at_risk).min() == Some(true)
         })
     }
 
     /// Whether operators should be warned of this recorder.
-    pub fn is_at_risk(&self, world: &World, it: &ListedRecorder, reached: Tick) -> bool {
+    pub fn is_at_risk(&self, holds: Holds, it: &ListedRecorder, reached: Tick) -> bool {
         let mut regions = it.terms.regions.iter();
         it.named_at.is_some()
-            && (regions.any(|at| self.is_at_risk_in(world, it, at, reached))
-                || self.outrun_in(it, it.terms.hold_ticks(world) / WARNED_AT_ONE_IN).is_some())
+            && (regions.any(|at| self.is_at_risk_in(holds, it, at, reached))
+                || self.outrun_in(it, holds.of(&it.terms) / WARNED_AT_ONE_IN).is_some())
     }
 
     /// A region that this recorder calls halted, though another has signed for over so many more of its
@@ -277,21 +286,21 @@ impl Recorders {
     }
 
     /// The region that this recorder calls halted, though it is known to have played on.
-    pub fn missed_by(&self, world: &World, it: &ListedRecorder) -> Option<RegionId> {
+    pub fn missed_by(&self, holds: Holds, it: &ListedRecorder) -> Option<RegionId> {
         let (region, played) = self.unrecorded;
         let proven = (it.tick_in(region) < played.min(it.tick())).then_some(region);
-        proven.or_else(|| self.outrun_in(it, it.terms.hold_ticks(world) / WARNED_AT_ONE_IN))
+        proven.or_else(|| self.outrun_in(it, holds.of(&it.terms) / WARNED_AT_ONE_IN))
     }
 
     fn is_at_risk_in(
         &self,
-        world: &World,
+        holds: Holds,
         it: &ListedRecorder,
         region: RegionId,
         reached: Tick,
     ) -> bool {
         reached.since(self.counted_from(it, region, reached))
-            > it.terms.hold_ticks(world) / WARNED_AT_ONE_IN
+            > holds.of(&it.terms) / WARNED_AT_ONE_IN
     }
 }
 

@@ -62,7 +62,8 @@ Exits with 1 if no tick was recorded in every region, and with 3 if the recordin
 pub struct RecordCommand {
     /// A new folder for the recording, or one to go on with
     folder: PathBuf,
-    /// Begin at the last checkpoint up to this tick, or else at the oldest that is kept
+    /// Begin at the last checkpoint up to this tick, or else at the oldest that is kept. A named recorder begins
+    /// earlier if no recording has the ticks before it
     #[arg(long, default_value = "0", value_name = "TICK")]
     from: Tick,
     /// Stop once every region has reached this tick

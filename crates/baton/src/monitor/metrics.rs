@@ -126,8 +126,9 @@ impl Metrics<'_> {
         let (world, entry) = (self.world, reading.clock.entry(self.world));
         let (ours, recorders) =
             (world.edition().agency_of(reading.status.server), &entry.annex.recorders);
+        let holds = entry.holds(world);
         let mut at_risk =
-            recorders.named().filter(|it| recorders.is_at_risk(world, it, entry.reached));
+            recorders.named().filter(|it| recorders.is_at_risk(holds, it, entry.reached));
         let help = "1 if a recorder of our agency is behind by a quarter of its hold";
         self.single("recorder_at_risk", help, at_risk.any(|it| it.terms.agency == ours).into());
         let help =

@@ -12,6 +12,8 @@ use crate::{output::listed, parse::RegionList};
 pub struct RecorderView {
     #[serde(skip)]
     owner: AgencyId,
+    #[serde(skip)]
+    is_expelled: bool,
     agency: String,
     name: String,
     /// Such as `0-7,12`.
@@ -37,13 +39,15 @@ impl RecorderView {
         let (edition, named) = (world.edition(), it.named_at.is_some());
         let (seated, name) = (edition.seated_agencies(), |id: &AgencyId| agency_name(world, *id));
         let consents = seated.intersection(&it.backers).count();
+        let holds = entry.holds(world);
         let is_lost = |region| {
-            let kept_after = entry.annex.recorders.kept_after(world, region, entry.reached);
+            let kept_after = entry.annex.recorders.kept_after(holds, region, entry.reached);
             kept_after > Some(it.tick())
         };
-        let outrun_in = entry.annex.recorders.outrun_in(it, it.terms.hold_ticks(world));
+        let outrun_in = entry.annex.recorders.outrun_in(it, holds.of(&it.terms));
         Self {
             owner: it.terms.agency,
+            is_expelled: !edition.is_member(it.terms.agency),
             agency: name(&it.terms.agency),
             name: it.terms.name.clone(),
             regions: RegionList::from_iter(it.terms.regions.iter()).to_string(),
@@ -55,10 +59,10 @@ impl RecorderView {
             },
             yet_to_consent: seated.difference(&it.backers).filter(|_| !named).map(name).collect(),
             would_drop: it.opponents.iter().map(name).collect(),
-            tick: it.progress.as_ref().map(|it| it.tick).or(it.named_at),
+            tick: it.progress.as_ref().map(|it| it.tick),
             halted_regions: it.progress.iter().flat_map(|it| it.halted.keys().copied()).collect(),
-            at_risk: entry.annex.recorders.is_at_risk(world, it, entry.reached),
-            missed_region: entry.annex.recorders.missed_by(world, it),
+            at_risk: entry.annex.recorders.is_at_risk(holds, it, entry.reached),
+            missed_region: entry.annex.recorders.missed_by(holds, it),
             lost: named && (it.terms.regions.iter().any(is_lost) || outrun_in.is_some()),
         }
     }
@@ -77,7 +81,7 @@ impl RecorderView {
 
     /// What to tell operators if it is at risk.
     fn warning(&self) -> String {
-        let (Self { agency, name, .. }, tick) = (self, self.tick.unwrap_or_default());
+        let Self { agency, name, .. } = self;
         if let Some(region) = self.missed_region {
             let (state, kept) = match self.lost {
                 true => ("LOST", "Another recording has those that the servers may have dropped"),
@@ -95,9 +99,14 @@ impl RecorderView {
             }
             false => ("AT RISK", "The servers keep the next for now"),
         };
+        let stops = self.tick.map_or("has no tick yet".into(), |it| format!("stops at tick {it}"));
+        let remedy = match self.is_expelled {
+            true => "Its agency is expelled, so name another recorder",
+            false => "Run its `baton record` again",
+        };
         format!(
-            "RECORDING {state}: {agency}'s stops at tick {tick}. {advice}.\n  Run its `baton record` \
-             again now. If it is over, run `baton recorders drop {agency}/{name}`."
+            "RECORDING {state}: {agency}'s {stops}. {advice}.\n  {remedy} now. \
+             If it is over, run `baton recorders drop {agency}/{name}`."
         )
     }
 }
@@ -108,7 +117,11 @@ impl fmt::Display for RecorderView {
         write!(f, "{agency}/{name} records regions {regions}, may be {hold_s} s behind, and ")?;
         match self.tick {
             Some(tick) => write!(f, "is named. It has reached tick {tick}.")?,
+            None if self.named => write!(f, "is named. It has signed for nothing yet.")?,
             None => write!(f, "is not named yet. {}", self.how_to_approve())?,
+        }
+        if self.is_expelled {
+            write!(f, " Its agency is expelled, and it is listed until its regions have another.")?;
         }
         if !self.halted_regions.is_empty() {
             write!(f, " It waits for regions {}.", baton_client::in_ranges(&self.halted_regions))?;

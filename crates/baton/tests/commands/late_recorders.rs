@@ -383,3 +383,22 @@ fn a_region_that_is_added_to_a_recording_late_does_not_count_as_whole() {
     shell.ok("record kept --from 600 --until 720");
     shell.is_unknown("record kept --until 720", "it begins only at tick");
 }
+
+#[test]
+fn a_recorder_with_a_late_from_neither_skips_nor_signs_for_ticks_that_no_recording_has() {
+    let (shell, _up) = without_its_recorder(None, "");
+    let tick = || shell.json("clock")["tick"].as_u64().unwrap();
+    let late = tick() + 600;
+    eventually(|| (tick() > late + 200).then_some(()));
+    let signed = |index: usize| shell.json("recorders")["recorders"][index]["tick"].as_u64();
+
+    // This one has begun late by the time that it asks for a name.
+    shell.ok(&format!("record spare --unnamed --from {late} --until {}", late + 100));
+    let _spare = shell.start("record spare");
+    assert!(eventually(|| signed(1)) <= signed(0).unwrap_or(0));
+
+    let second = shell.start(&format!("record second --from {late}"));
+    eventually(|| (signed(2) > Some(late) && signed(1) > Some(late)).then_some(()));
+    assert!(second.end("TERM").success());
+    assert_eq!(shell.json("audit kept --with second")["gaps"], json!([]));
+}

@@ -13,9 +13,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Act, AgencyId, Amendment, Annex, COUNCIL, Charter, ClockChange, ClockMotion, Council, Domain,
-    EditionId, Evidence, Frontier, Hash, Hashable, Height, Lease, Overruns, Phase, Recorders,
-    RegionId, Round, SPANS_MAX, Schedule, ScheduleError, ServerId, Sightings, SignedFiling,
-    SignedMotion, Tick, Vote, VoteKind, World,
+    EditionId, Evidence, Frontier, Hash, Hashable, Height, Holds, Lease, Overruns, Phase,
+    Recorders, RegionId, Round, SPANS_MAX, Schedule, ScheduleError, ServerId, Sightings,
+    SignedFiling, SignedMotion, Tick, Vote, VoteKind, World,
 };
 
 /// A region whose tick is due within this time is not ahead: blocks are agreed on a little early.
@@ -165,10 +165,10 @@ impl ClockEntry {
             next.reached = next.reached.max(next.schedule.tick_at(next.catch_up_us));
         }
         let played = agenda.frontier.iter().chain(&agenda.unrecorded).map(Frontier::played);
-        let lease_ticks = next.lease_ticks(world);
-        next.annex.recorders.note_played(world, lease_ticks, played);
+        let holds = next.holds(world);
+        next.annex.recorders.note_played(holds, played);
         let (last, reached) = (&self.annex.recorders, next.reached);
-        next.annex.recorders.note_easing(world, lease_ticks, last, (reached, time_us));
+        next.annex.recorders.note_easing(world, holds, last, (reached, time_us));
         if let Some(signed) = agenda.motion.as_ref().filter(|it| self.awaits(&it.motion)) {
             next.decide(world, signed);
         }
@@ -353,31 +353,43 @@ impl ClockEntry {
 
     /// A split may begin just before a renewal, so the lease is longer by that, with time to spare.
     fn full_lease(&self, world: &World) -> Tick {
-        let spare_us = 2 * self.renewal_period(world).as_micros() as i64;
-        self.schedule.tick_at(self.time_us + micros(self.lease.seconds) + spare_us)
+        self.schedule.tick_at(self.time_us + self.lease_us(world))
     }
 
-    fn lease_ticks(&self, world: &World) -> u32 {
-        self.full_lease(world).since(self.schedule.tick_at(self.time_us))
+    fn lease_us(&self, world: &World) -> i64 {
+        micros(self.lease.seconds) + 2 * self.renewal_period(world).as_micros() as i64
+    }
+
+    /// A pause leases no tick, and must shorten no hold. So the lease also counts at the clock's last speed.
+    pub fn holds(&self, world: &World) -> Holds {
+        let ahead = self.full_lease(world).since(self.schedule.tick_at(self.time_us));
+        let at_last_speed = match world.edition_named(self.next_edition) {
+            Some(edition) if edition.plays_format12() => {
+                self.schedule.ticks_in(self.lease_us(world), self.schedule.speed_at(self.reached))
+            }
+            _ => 0,
+        };
+        Holds { tick_hz: world.tick_hz(), lease_ticks: ahead.max(at_last_speed) }
     }
 
     /// The tick at which the world is held, unless its recorders get further. One that keeps up costs
     /// no part of the lease, however fast the clock runs, and none takes back a tick that may be played.
     fn recorders_limit(&self, world: &World) -> Option<Tick> {
-        let limit = self.annex.recorders.limit(world, self.lease_ticks(world), self.reached)?;
+        let limit = self.annex.recorders.limit(world, self.holds(world), self.reached)?;
         Some(limit.max(self.leased).max(self.level_max).max(self.reached))
     }
 
     /// That tick, once operators should be warned of it.
     pub fn held_at(&self, world: &World) -> Option<Tick> {
-        self.recorders_limit(world).filter(|_| self.annex.recorders.will_hold(world, self.reached))
+        let will_hold = || self.annex.recorders.will_hold(world, self.holds(world), self.reached);
+        self.recorders_limit(world).filter(|_| will_hold())
     }
 
     /// How far a region that has played this tick is beyond the recorders that call it halted, in parts
     /// of their hold. It is 0 unless this entry knows of nothing as bad.
     pub fn parts_unrecorded(&self, world: &World, played: (RegionId, Tick)) -> u64 {
-        let (recorders, lease_ticks) = (&self.annex.recorders, self.lease_ticks(world));
-        let parts = |played| recorders.parts_unrecorded(world, lease_ticks, played);
+        let (recorders, holds) = (&self.annex.recorders, self.holds(world));
+        let parts = |played| recorders.parts_unrecorded(holds, played);
         Some(parts(played)).filter(|it| *it > parts(recorders.unrecorded())).unwrap_or(0)
     }
 

@@ -25,10 +25,6 @@ impl RecorderTerms {
         RecorderId(Hash::of(Domain::RecorderTerms, self))
     }
 
-    pub fn hold_ticks(&self, world: &World) -> u32 {
-        self.hold_s.saturating_mul(world.tick_hz())
-    }
-
     pub(super) fn are_sound(&self, world: &World) -> bool {
         let ends_in_a_region = self.regions.0.last().is_some_and(|byte| *byte != 0);
         Agency::is_name(&self.name)
@@ -36,6 +32,20 @@ impl RecorderTerms {
             && ends_in_a_region
             && self.regions.0.len() <= world.region_ids().count().div_ceil(8)
             && self.regions.iter().all(|region| world.has_region(region))
+    }
+}
+
+/// Gives each recorder's hold in ticks. Keeping, holding and warning all go by it.
+#[derive(Clone, Copy, Debug)]
+pub struct Holds {
+    pub(crate) tick_hz: u32,
+    /// No hold is shorter than the lease.
+    pub(crate) lease_ticks: u32,
+}
+
+impl Holds {
+    pub fn of(self, terms: &RecorderTerms) -> u32 {
+        terms.hold_s.saturating_mul(self.tick_hz).max(self.lease_ticks)
     }
 }
 

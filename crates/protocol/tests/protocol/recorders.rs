@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use baton_protocol::{testing::Fixture, *};
 
+mod seeded;
+
 const WEST: RegionId = RegionId(0);
 const EAST: RegionId = RegionId(1);
 const HOUR: u32 = 72_000;
@@ -32,7 +34,9 @@ impl Log {
 
     fn enter_agenda(&mut self, tick: u32, agenda: Agenda) {
         let frontier = Some(self.header(WEST, Tick(tick)));
-        let agenda = Agenda { time_us: self.entry.schedule.due_us(Tick(tick)), frontier, ..agenda };
+        let (time_us, next_edition) =
+            (self.entry.schedule.due_us(Tick(tick)), self.entry.next_edition);
+        let agenda = Agenda { time_us, next_edition, frontier, ..agenda };
         self.entry = self.entry.next(&self.fixture.world, &agenda);
     }
 
@@ -73,7 +77,9 @@ impl Log {
 
     fn kept_after(&self, region: RegionId) -> Option<u32> {
         let Self { fixture, entry } = self;
-        Some(entry.annex.recorders.kept_after(&fixture.world, region, entry.reached)?.0)
+        Some(
+            entry.annex.recorders.kept_after(entry.holds(&fixture.world), region, entry.reached)?.0,
+        )
     }
 
     fn held_at(&self) -> Option<u32> {
@@ -206,6 +212,58 @@ fn a_new_recorder_lifts_the_hold_and_gives_up_no_tick_that_the_dead_one_lacks() 
 }
 
 #[test]
+fn a_drop_gives_up_no_tick_that_the_next_recorder_has_yet_to_fetch() {
+    for has_signed in [true, false] {
+        let mut log = Log::new();
+        let dead = log.name(0, &[WEST, EAST]);
+        log.play(1_000, &Vec::from_iter(has_signed.then_some(&dead)));
+        log.play(9_000, &[]);
+        let heir = log.name(1, &[WEST]);
+        log.file(Filing::Drop(dead.id()), &[0]);
+        let recorded = if has_signed { 1_000 } else { 0 };
+        assert_eq!([WEST, EAST].map(|it| log.kept_after(it)), [Some(recorded), None]);
+        assert_eq!(decode::<ClockEntry>(&encode(&log.entry)).unwrap(), log.entry);
+        log.play(10_000, &[&heir]);
+        assert_eq!(log.kept_after(WEST), Some(10_000));
+        assert_eq!(encode(&log.entry.annex.recorders)[..4], 1u32.to_le_bytes(), "nothing is left");
+    }
+}
+
+/// Only its name keeps these ticks, since it has signed for none.
+#[test]
+fn a_recorder_that_was_named_in_format_11_has_its_ticks_kept_through_the_upgrade_and_its_drop() {
+    let fixture = Fixture::with(2, 1, 1, |_, _| Vec::new(), |it| it.format = Format(11));
+    let mut log = Log { entry: ClockEntry::clone(fixture.world.first_entry()), fixture };
+    log.play(1_000, &[]);
+    let old = log.name(0, &[WEST]);
+    log.play(9_000, &[]);
+    let listed = (&old, [0, 1, 2, 3].map(AgencyId).to_vec(), 0u32, Some(Tick(1_000)), false);
+    let stored = encode(&(vec![listed], 0u32, (WEST, Tick(0)), (0i64, Tick(0))));
+    assert_eq!(encode(&log.entry.annex.recorders), stored);
+    log.entry.annex.recorders = decode(&stored).unwrap();
+
+    let world = log.fixture.world.clone();
+    let upgrade = Amendment::upgrading(&world, world.edition()).unwrap();
+    Verifier::new(world).learn(log.fixture.enact(log.fixture.bill(upgrade, &[]))).unwrap();
+    log.entry.next_edition = EditionId(1);
+    log.name(1, &[WEST]);
+    log.file(Filing::Drop(old.id()), &[0]);
+    assert_eq!((log.named(), log.kept_after(WEST)), (1, Some(1_000)));
+}
+
+#[test]
+fn a_hold_that_is_shorter_than_the_lease_keeps_a_lease_of_ticks_even_in_a_pause() {
+    let mut log = Log::new();
+    let brief = RecorderTerms { hold_s: 10, ..log.terms(0, &[WEST]) };
+    log.file(Filing::Name(brief), &[0, 1, 2]);
+    let other = log.name(1, &[WEST]);
+    log.play(2_000, &[&other]);
+    assert_eq!(log.kept_after(WEST), Some(0));
+    log.entry.schedule = log.entry.schedule.stopped_at(Tick(2_000));
+    assert_eq!(log.kept_after(WEST), Some(0));
+}
+
+#[test]
 fn a_filing_that_names_no_region_or_an_unknown_one_or_a_bad_name_is_refused() {
     let log = Log::new();
     let named = |name: &str| RecorderTerms { name: name.into(), ..log.terms(0, &[WEST]) };
@@ -220,7 +278,7 @@ fn a_filing_that_names_no_region_or_an_unknown_one_or_a_bad_name_is_refused() {
 }
 
 #[test]
-fn an_expelled_agencys_recorder_is_dropped_and_it_can_file_no_more() {
+fn an_expelled_agencys_recorder_can_file_no_more_and_is_dropped_once_it_has_an_heir() {
     let (press, key) = (AgencyId(4), SecretKey::from_seed([77; 32]));
     let mut fixture = Fixture::with(
         2,
@@ -248,7 +306,12 @@ fn an_expelled_agencys_recorder_is_dropped_and_it_can_file_no_more() {
     verifier.learn(log.fixture.enact(log.fixture.bill(expulsion, &[0, 1, 2]))).unwrap();
     log.entry.next_edition = EditionId(1);
     log.enter(0, Vec::new());
-    assert_eq!((log.named(), verifier.filing(&receipt)), (0, Err(ProofError::BadSignature)));
+    assert_eq!((log.named(), verifier.filing(&receipt)), (1, Err(ProofError::BadSignature)));
+    log.play(9_000, &[]);
+    let heir = log.name(0, &[WEST]);
+    log.enter(9_000, Vec::new());
+    let listed = Vec::from_iter(log.entry.annex.recorders.listed().iter().map(|it| &it.terms));
+    assert_eq!((listed, log.kept_after(WEST)), (vec![&heir], Some(0)));
 }
 
 #[test]
@@ -280,9 +343,9 @@ fn a_region_that_plays_on_while_all_its_recorders_call_it_halted_is_known_of() {
     assert_eq!(log.held_at(), None);
     log.excuse(HOUR / 2, &terms, 70, Some(HOUR / 2));
     assert_eq!(log.held_at(), Some(70 + HOUR));
-    let recorders = &log.entry.annex.recorders;
-    assert!(recorders.is_at_risk(&log.fixture.world, &recorders.listed()[0], log.entry.reached));
-    assert_eq!(recorders.missed_by(&log.fixture.world, &recorders.listed()[0]), Some(EAST));
+    let (recorders, holds) = (&log.entry.annex.recorders, log.entry.holds(&log.fixture.world));
+    assert!(recorders.is_at_risk(holds, &recorders.listed()[0], log.entry.reached));
+    assert_eq!(recorders.missed_by(holds, &recorders.listed()[0]), Some(EAST));
     let other = log.name(1, &[EAST]);
     log.play(HOUR / 2, &[&other]);
     assert_eq!(log.held_at(), None);
@@ -293,9 +356,9 @@ fn a_recorder_that_calls_a_region_halted_is_warned_of_if_another_gets_its_ticks(
     let mut log = Log::new();
     let (terms, other) = (log.name(0, &[WEST, EAST]), log.name(1, &[WEST, EAST]));
     let warned = |log: &Log| {
-        let (world, recorders) = (&log.fixture.world, &log.entry.annex.recorders);
+        let (holds, recorders) = (log.entry.holds(&log.fixture.world), &log.entry.annex.recorders);
         let it = &recorders.listed()[0];
-        (recorders.is_at_risk(world, it, log.entry.reached), recorders.missed_by(world, it))
+        (recorders.is_at_risk(holds, it, log.entry.reached), recorders.missed_by(holds, it))
     };
     for tick in (0..=HOUR).step_by(1_000) {
         log.excuse(tick, &terms, 70, None);

@@ -126,7 +126,8 @@ impl<'a> HistoryReader<'a> {
             let newest = self.holdings(region)?.chain.newest();
             // No recorder is late for a tick that the region has yet to play.
             let reached = entry.reached.min(newest);
-            Some(newest.since(entry.annex.recorders.kept_after(self.world, region, reached)?))
+            let holds = entry.holds(self.world);
+            Some(newest.since(entry.annex.recorders.kept_after(holds, region, reached)?))
         };
         for_recorders().unwrap_or(0).max(self.world.limits().keep_ticks)
     }

@@ -122,22 +122,38 @@ impl Naming {
         Ok(())
     }
 
-    /// Signs for ticks that have been synced. `progress` is told how many ticks a region may be behind
-    /// the clock before that counts against the hold.
+    /// The tick after which the servers keep a region's ticks for named recorders, or will once we are one.
+    /// `None` if we are to have no name.
+    pub fn owed_after(
+        &self,
+        session: &Session,
+        region: RegionId,
+        (due, until): (Tick, Tick),
+    ) -> Option<Tick> {
+        let (entry, Application { agency, name, .. }) =
+            (session.clock().entry(session.world()), &self.application);
+        let recorders = &entry.annex.recorders;
+        (until > due || recorders.find(*agency, name).is_some())
+            .then(|| recorders.recorded(region).unwrap_or(entry.reached))
+    }
+
+    /// Signs for ticks that have been synced. `progress` is given the council's list, and told how many ticks
+    /// a region may be behind the clock before that counts against the hold.
     pub fn confirm(
         &self,
         session: &mut Session,
-        progress: impl FnOnce(u32) -> Option<RecorderProgress>,
+        progress: impl FnOnce(&Recorders, u32) -> Option<RecorderProgress>,
     ) {
         let (world, Application { agency, name, keys, .. }) =
             (session.world().clone(), &self.application);
-        let listed = session.clock().entry(&world).annex.recorders.find(*agency, name);
+        let entry = session.clock().entry(&world);
+        let listed = entry.annex.recorders.find(*agency, name);
         let Some(listed) = listed.filter(|it| self.stage == Stage::Named(it.terms.id())) else {
             return;
         };
-        let slack = listed.terms.hold_ticks(&world) / HURRIED_AT_ONE_IN;
+        let slack = entry.holds(&world).of(&listed.terms) / HURRIED_AT_ONE_IN;
         // With the delay of the entry, that is still short of a warning.
-        let Some(progress) = progress(slack / 2) else { return };
+        let Some(progress) = progress(&entry.annex.recorders, slack / 2) else { return };
         let mut excused = listed.progress.iter().flat_map(|it| &it.halted);
         let is_overdue = progress.tick.since(listed.tick()) > slack
             || excused.any(|(region, tick)| progress.of(*region).since(*tick) > slack);

@@ -13,6 +13,8 @@ use baton_protocol::{Domain, Hash, RegionId, Tick, decode, encode};
 use baton_setup::{NewFile, Readers};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::track::Track;
+
 const FILE_NAME: &str = "recorder.place";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,7 +27,20 @@ pub struct Place {
     pub ticks: BTreeMap<RegionId, Tick>,
     /// The checkpoints that it wanted, and has not got.
     pub lacking: BTreeSet<(RegionId, Tick)>,
+    /// The last tick that `--from` has left out, in each region that began late by choice.
+    pub skipped: BTreeMap<RegionId, Tick>,
 }
+
+impl Place {
+    /// The tick after which a region's track has left nothing out.
+    pub fn start(&self, region: RegionId, track: &Track) -> Tick {
+        track.start(self.skipped.get(&region).copied().unwrap_or_default())
+    }
+}
+
+/// What format 11 wrote. It does not say why it began late, so that may have been by choice.
+type Format11 =
+    (Option<String>, Option<Tick>, BTreeMap<RegionId, Tick>, BTreeSet<(RegionId, Tick)>);
 
 /// What format 10 wrote. Only the ticks at its end still matter.
 type Format10 = ((Vec<u8>, [Option<Hash>; 2]), Hash, Vec<u64>, u64, BTreeMap<RegionId, Tick>);
@@ -45,8 +60,13 @@ impl PlaceFile {
             }
             bytes => bytes.with_context(|| path.display().to_string())?,
         };
-        let older = || Some(Place { ticks: checked::<Format10>(&bytes)?.4, ..Place::default() });
-        let place = checked(&bytes).or_else(older).unwrap_or_else(|| {
+        let format11 = || {
+            let (name, began, ticks, lacking) = checked::<Format11>(&bytes)?;
+            let skipped = ticks.keys().filter_map(|region| Some((*region, began?))).collect();
+            Some(Place { name, began, ticks, lacking, skipped })
+        };
+        let format10 = || Some(Place { ticks: checked::<Format10>(&bytes)?.4, ..Place::default() });
+        let place = checked(&bytes).or_else(format11).or_else(format10).unwrap_or_else(|| {
             tracing::warn!("{} is damaged, so archived parts are not known of", path.display());
             Place::default()
         });
@@ -86,6 +106,22 @@ mod tests {
         bytes[7] ^= 1;
         fs::write(&file.path, bytes).unwrap();
         assert_eq!(PlaceFile::open(first.path()).unwrap().place, Place::default());
+    }
+
+    #[test]
+    fn a_file_of_format_11_keeps_all_that_it_said() {
+        let (folder, region) = (tempfile::tempdir().unwrap(), RegionId(3));
+        let old: Format11 = (
+            Some("kept".into()),
+            Some(Tick(2)),
+            [(region, Tick(7))].into(),
+            [(region, Tick(5))].into(),
+        );
+        let bytes = encode(&(&old, Hash::of(Domain::Recording, &old)));
+        fs::write(folder.path().join(FILE_NAME), bytes).unwrap();
+        let Place { name, began, ticks, lacking, skipped } =
+            PlaceFile::open(folder.path()).unwrap().place;
+        assert_eq!(((name, began, ticks, lacking), skipped), (old, [(region, Tick(2))].into()));
     }
 
     #[test]

@@ -7,13 +7,14 @@ use baton_protocol::{Moment, RecorderProgress, RegionId, Tick};
 use super::track::Track;
 
 /// How far these tracks have got, short of the checkpoints that are still awaited. It is `None` while a
-/// running region has yet to find the checkpoint that it begins from.
+/// running region has yet to find the checkpoint that it begins from. `joined` cuts a region's last tick to
+/// what may be signed for.
 pub fn progress(
     tracks: &BTreeMap<RegionId, Track>,
     awaited: impl Iterator<Item = (RegionId, Tick)>,
-    now: Moment,
-    due: Tick,
+    (now, due): (Moment, Tick),
     slack: u32,
+    joined: impl Fn(RegionId, Tick) -> Tick,
 ) -> Option<RecorderProgress> {
     let mut oldest = BTreeMap::new();
     for (region, tick) in awaited {
@@ -22,6 +23,7 @@ pub fn progress(
     let (mut running, mut halted) = (Vec::new(), BTreeMap::new());
     for (region, track) in tracks {
         let place = track.place().map(|it| it.min(*oldest.get(region).unwrap_or(&it)));
+        let place = place.map(|it| joined(*region, it));
         match track.is_excused(now, due, slack) {
             true => _ = halted.insert(*region, place.unwrap_or_default()),
             false => running.push(place?),
@@ -44,7 +46,8 @@ fn a_recorder_is_excused_only_in_a_silent_region_that_has_no_more_to_give() {
     let signed = |second, awaited: Option<u32>| {
         let tracks = [(RegionId(0), track(Some(890), 800, late)), (RegionId(1), second)].into();
         let awaited = awaited.map(|tick| (RegionId(0), Tick(tick))).into_iter();
-        progress(&tracks, awaited, late, due, 800).map(|it| (it.tick.0, it.of(RegionId(1)).0))
+        progress(&tracks, awaited, (late, due), 800, |_, it| it)
+            .map(|it| (it.tick.0, it.of(RegionId(1)).0))
     };
     assert_eq!(signed(track(Some(100), 100, Moment(0)), None), Some((890, 100)));
     assert_eq!(signed(track(Some(100), 800, Moment(0)), None), Some((100, 100)));
@@ -63,7 +66,8 @@ fn a_recorder_is_not_blamed_for_a_region_that_is_known_to_be_far_behind_the_cloc
         let mut track = Track::new(Some(ticks), None, Span::ALL, now);
         track.on_offer(Tick(offered), at);
         let tracks = [(RegionId(0), track)].into();
-        let progress = progress(&tracks, std::iter::empty(), now, Tick(900), 500).unwrap();
+        let progress =
+            progress(&tracks, std::iter::empty(), (now, Tick(900)), 500, |_, it| it).unwrap();
         (progress.tick.0, progress.of(RegionId(0)).0)
     };
     assert_eq!(signed(90, now), (900, 100));

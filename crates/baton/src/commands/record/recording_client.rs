@@ -90,6 +90,8 @@ pub struct RecordingClient {
     offences: BTreeSet<(RegionId, &'static str, Vec<ServerId>)>,
     /// The tick up to which the newest renewal in the recording proves the times.
     dated: Tick,
+    /// Its `--from`, until it has begun, and how long it waits to hear what the world has recorded.
+    from: Option<(Tick, Moment)>,
     /// It has reached its `--until`.
     is_over: bool,
     /// It takes no more blocks.
@@ -159,6 +161,7 @@ impl RecordingClient {
             downloads: BTreeMap::new(),
             offences: BTreeSet::new(),
             dated: world.first_tick(),
+            from: Some((from, start + patience)),
             is_over: false,
             is_leaving: false,
             failure: None,
@@ -174,8 +177,39 @@ impl RecordingClient {
         let resumed = recording_client.standing();
         recording_client.save_place(&resumed)?;
         recording_client.session.find_new_keys_with(key_finder);
-        regions.into_iter().try_for_each(|region| recording_client.request(region))?;
+        recording_client.begin()?;
         Ok(recording_client)
+    }
+
+    /// Asks for each region, once it knows where to begin. A recorder that is to have a name leaves out no tick
+    /// that the world has yet to record, whatever `--from` says.
+    fn begin(&mut self) -> Result<()> {
+        let Some((from, deadline)) = self.from.filter(|_| !self.is_leaving) else { return Ok(()) };
+        let (first, moment) = (self.session.world().first_tick(), now().steady);
+        let naming = self.naming.as_ref().filter(|_| from > first);
+        if naming.is_some() && moment < deadline && self.session.reach_council(now()).is_err() {
+            return Ok(());
+        }
+        let due = self.session.time(now()).tick;
+        let (place, mut earliest) = (&mut self.place_file.place, from);
+        for (region, track) in self.tracks.iter_mut().filter(|(_, it)| it.ticks.is_none()) {
+            let owed =
+                naming.and_then(|it| it.owed_after(&self.session, *region, (due, self.until)));
+            let wanted = Span { start: from.min(owed.unwrap_or(from)), end: self.until };
+            *track = Track::new(None, place.ticks.get(region).copied(), wanted, moment);
+            if track.written().is_none() {
+                place.skipped.insert(*region, wanted.start);
+            }
+            earliest = earliest.min(wanted.start);
+        }
+        if earliest < from {
+            tracing::warn!(
+                "no recording is known to have the ticks after {earliest}, so this begins there"
+            );
+        }
+        self.from = None;
+        self.place_file.save()?;
+        Vec::from_iter(self.tracks.keys().copied()).into_iter().try_for_each(|it| self.request(it))
     }
 
     /// The first and the last tick that all of our regions have.
@@ -231,6 +265,7 @@ impl RecordingClient {
             self.failure.get_or_insert(Error::KeyRetired.into());
         }
         self.mind_name()?;
+        self.begin()?;
         self.date_pause(moment);
         news.into_iter().try_for_each(|(lane, news)| self.on_news(lane, news))?;
         let seeking = self.tracks.values().filter(|it| it.is_seeking()).count();
@@ -307,8 +342,13 @@ impl RecordingClient {
             tracks.iter().any(|(it, track)| track.place().is_some() && !saved.contains_key(it));
         if *at >= self.next_save || has_begun {
             self.save_place(&synced)?;
+            self.warn_of_skipped_ticks(*due);
         }
-        let progress = |slack| receipt::progress(tracks, awaited.iter().copied(), *at, *due, slack);
+        let progress = |recorders: &Recorders, slack| {
+            let start = |region| self.place_file.place.start(region, &tracks[&region]);
+            let joined = |region, end| recorders.joined(region, start(region), end);
+            receipt::progress(tracks, awaited.iter().copied(), (*at, *due), slack, joined)
+        };
         if let Some(naming) = &self.naming {
             naming.confirm(&mut self.session, progress);
         }
@@ -320,6 +360,21 @@ impl RecordingClient {
         self.metrics.lag_seconds.set(f64::from(due.since(saved)) / f64::from(world.tick_hz()));
         self.metrics.syncs.inc();
         Ok(())
+    }
+
+    /// It can have begun too late only while it had no name.
+    fn warn_of_skipped_ticks(&self, due: Tick) {
+        let unjoined = self.tracks.iter().filter_map(|(region, track)| {
+            let owed =
+                self.naming.as_ref()?.owed_after(&self.session, *region, (due, self.until))?;
+            (owed < self.place_file.place.start(*region, track)).then_some(owed)
+        });
+        if let Some(owed) = unjoined.min() {
+            tracing::warn!(
+                "this recording began later than tick {owed}, where the named ones end. It signs for nothing \
+                 more until one of those has the ticks between, so run that, or name a recorder in a new folder"
+            );
+        }
     }
 
     /// The council's newest entry proves to a reader that no earlier change of the clock was left out.

@@ -84,6 +84,13 @@ impl Track {
         self.ticks.map(|ticks| ticks.end).max(self.archived)
     }
 
+    /// The tick after which it has all that the servers would give, if `--from` once left out those up to
+    /// `skipped`. What it records again counts once it has met the archived parts.
+    pub fn start(&self, skipped: Tick) -> Tick {
+        let whole = self.ticks.filter(|ticks| Some(ticks.end) == self.written());
+        whole.map_or(skipped, |ticks| ticks.start.min(skipped))
+    }
+
     /// The tick after which it is to go on, even if it has no block yet.
     pub fn place(&self) -> Option<Tick> {
         self.written().or(self.reached())
