@@ -63,7 +63,7 @@ pub fn fit_allowances(
     cards: impl FnOnce() -> Result<Vec<Card>>,
 ) -> Result<Draft> {
     let (before, f) = (world.edition(), world.f());
-    let after = before.amended(amendment, f)?;
+    let after = before.after(amendment, f)?;
     let gainers = gainers(world, (before, &after), cards)?;
     let fit = |quotas, Gainer { hosted, link, .. }: &Gainer| {
         let needed = hosted.needs_beyond(*link, f as u64, quotas);

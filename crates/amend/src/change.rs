@@ -58,13 +58,13 @@ impl Change {
         for clauses in self.steps(world, conditions)? {
             let mut amendment = Amendment::to(&edition, clauses);
             if !matches!(self, Self::Steward(..)) {
-                let after = edition.amended(&amendment, world.f()).context(REFUSED)?;
+                let after = edition.after(&amendment, world.f()).context(REFUSED)?;
                 let heirs = newly_seatless_stewards(&edition, &after);
                 amendment
                     .clauses
                     .extend(heirs.map(|(region, agency)| Clause::Steward { region, agency }));
             }
-            edition = edition.amended(&amendment, world.f()).context(REFUSED)?;
+            edition = edition.after(&amendment, world.f()).context(REFUSED)?;
             steps.push(Draft::new(amendment));
         }
         Draft::in_steps(steps.into_iter()).context("the region is on those servers already")
@@ -85,17 +85,19 @@ impl Change {
                 vec![Clause::Address { server: active(edition, server)?, address }]
             }
             Self::Move { regions, from, to } => {
-                let mut seats = Vec::new();
+                let (mut seats, then) = (Vec::new(), edition.as_promised(world.f(), |_| true));
                 for region in regions {
                     let mut leavers = edition.group(known(world, region)?).to_vec();
                     leavers.retain(|server| from.is_none_or(|from| from == *server));
                     ensure!(!leavers.is_empty(), "that server is not in region {region}'s group");
-                    leavers.sort_by_key(|server| Reverse(edition.hosted_by(*server).count()));
+                    let is_leaving = |it: ServerId| then.seat_of(region, it).is_none();
+                    leavers
+                        .sort_by_key(|it| (is_leaving(*it), Reverse(then.hosted_by(*it).count())));
                     seats.extend(leavers.into_iter().take(world.f()).map(|it| (region, it)));
                 }
                 let to = to.map(|to| active(edition, to)).transpose()?;
                 seating::moving(
-                    edition,
+                    world,
                     seats,
                     &to.map_or(conditions.sound.clone(), |to| [to].into()),
                 )?
@@ -113,7 +115,7 @@ impl Change {
                 regions.into_iter().map(|region| Clause::Steward { region, agency }).collect()
             }
             Self::Admit(agency, servers) => {
-                [vec![Clause::Admit(agency)], seating::admitting(edition, servers)].concat()
+                [vec![Clause::Admit(agency)], seating::admitting(world, servers)].concat()
             }
             Self::Expel { agency, heir } => expelling(world, conditions, agency, heir)?,
             Self::Pardon(servers) => {
@@ -141,12 +143,18 @@ fn expelling(
     let leavers = edition.server_ids().filter(is_theirs);
     let seats = leavers.flat_map(|it| edition.hosted_by(it).map(move |region| (region, it)));
     let others = conditions.sound.iter().copied().filter(|it| !is_theirs(it)).collect();
-    let mut clauses = seating::moving(edition, seats, &others).with_context(|| {
+    let mut clauses = seating::moving(world, seats, &others).with_context(|| {
         format!(
             "its groups need {} other agencies with servers: if need be, admit one first",
             world.group_size()
         )
     })?;
+    // These change nothing, unless it claims the seats that it was promised before this is enacted.
+    let promised = edition.promises().filter(|(.., to)| is_theirs(to) && edition.plays_format12());
+    clauses.extend(promised.filter_map(|(region, seat, _)| {
+        let server = edition.server_at(region, seat).filter(|it| !is_theirs(it))?;
+        Some(Clause::Reseat { region, seat, server })
+    }));
     clauses.push(Clause::Expel { agency, heir });
     Ok(clauses)
 }

@@ -12,6 +12,8 @@ mod progress;
 mod relocation;
 mod review;
 mod seating;
+#[cfg(test)]
+mod stories;
 mod submitter;
 
 pub use addresses::check_addresses;
@@ -23,7 +25,7 @@ pub use conditions::Conditions;
 pub use petitions::open_petitions;
 pub use progress::{Awaited, Progress};
 pub use relocation::{Relief, worth_relocating};
-pub use review::{Reviewed, review};
+pub use review::{Reviewed, review, why_void};
 pub use submitter::{REFUSED, Submitter};
 
 /// What each server says of itself, if it answers.

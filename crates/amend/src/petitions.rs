@@ -8,17 +8,18 @@ use std::{
 use baton_protocol::{Petition, World, encode};
 use baton_setup::Draft;
 
-use crate::review;
+use crate::{review, why_void};
 
-/// Each draft that a member has signed and that could still be enacted, with the true signatures of all
-/// its copies. Steps that are enacted already are left out.
+/// Each draft that a member has signed and that could still be enacted, or that a takeover has voided, with the
+/// true signatures of all its copies. Steps that are enacted already are left out.
 pub fn open_petitions(world: &Arc<World>, petitions: &[Arc<Petition>]) -> Vec<Draft> {
     let (mut drafts, mut seen) = (BTreeMap::<_, Draft>::new(), BTreeSet::new());
     for petition in petitions.iter().filter(|it| seen.insert(encode(it))) {
         let rest = petition.iter().skip_while(|it| it.amendment.taker(world).is_some());
         let Some(mut copy) = Draft::from_petition(&rest.cloned().collect()) else { continue };
         copy.keep_true_seals(world);
-        if copy.steps().all(|step| !step.seals.is_empty()) && review(world, &copy).is_ok() {
+        let is_of_note = || review(world, &copy).is_ok() || why_void(world, &copy).is_some();
+        if copy.steps().all(|step| !step.seals.is_empty()) && is_of_note() {
             match drafts.entry(copy.id()) {
                 Entry::Occupied(mut draft) => draft.get_mut().merge(copy),
                 Entry::Vacant(place) => _ = place.insert(copy),

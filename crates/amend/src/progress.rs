@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Result, ensure};
 use baton_client::{Client, GroupReport, Report};
 use baton_protocol::*;
+use baton_setup::Draft;
 
 use crate::Reports;
 
@@ -20,7 +21,7 @@ pub struct Progress {
     pub crews_edition: Option<EditionId>,
     /// Whether every region has adopted the edition, and every member of a group whose seats have
     /// changed has passed the change and can be counted on, as can each server with a new address and
-    /// each that has been promised seats.
+    /// each that is awaited in seats that it was promised.
     /// Only then may those who have left be stopped, or the next server be replaced.
     pub is_whole: bool,
     /// The regions in which no quorum has adopted the edition, and seen the neighbours' old rosters
@@ -131,15 +132,40 @@ pub fn check_quorums_afresh(
 }
 
 impl Progress {
+    /// It awaits the claims of the last signed amendment's seats, and of any replaced server's, whose old key must
+    /// be kept until then. An earlier admission's server may never start.
     pub fn of(client: &Client, reports: &Reports) -> Self {
-        let (world, clocks) = (client.world(), BTreeMap::from_iter(client.clocks()));
-        Self::new(world, reports, |server| Some(clocks.get(&server)?.entry(world).next_edition))
+        let (world, edition) = (client.world(), client.world().edition());
+        let enacted = world.amendments_after(EditionId::FIRST);
+        let last = enacted.filter(|it| !it.bill.seals.is_empty()).last();
+        let replacements = edition.promises().filter(|&(region, seat, to)| {
+            edition.agency_of(edition.group(region)[seat.index()]) == edition.agency_of(to)
+        });
+        let seats = last.into_iter().flat_map(|it| it.bill.amendment.seats());
+        Self::awaiting(client, reports, seats.chain(replacements))
     }
 
-    /// `sitting` gives the edition whose council sits, by the entry that a server holds.
+    /// It awaits only the claims of this draft's seats.
+    pub fn of_draft(client: &Client, draft: &Draft, reports: &Reports) -> Self {
+        Self::awaiting(client, reports, draft.steps().flat_map(|it| it.amendment.seats()))
+    }
+
+    fn awaiting(
+        client: &Client,
+        reports: &Reports,
+        seats: impl Iterator<Item = (RegionId, Seat, ServerId)>,
+    ) -> Self {
+        let (world, clocks) = (client.world(), BTreeMap::from_iter(client.clocks()));
+        let sitting = |server| Some(clocks.get(&server)?.entry(world).next_edition);
+        Self::new(world, reports, &seats.map(|(.., server)| server).collect(), sitting)
+    }
+
+    /// `claims` has the successors to await. `sitting` gives the edition whose council sits, by the entry that a
+    /// server holds.
     fn new(
         world: &World,
         reports: &Reports,
+        claims: &BTreeSet<ServerId>,
         sitting: impl Fn(ServerId) -> Option<EditionId>,
     ) -> Self {
         let (newest, mut awaited) = (world.edition(), BTreeMap::<_, Vec<_>>::new());
@@ -171,6 +197,7 @@ impl Progress {
         }
         newest
             .promises()
+            .filter(|(.., server)| claims.contains(server))
             .for_each(|(region, _, server)| awaited.entry(server).or_default().push(region));
         let is_behind = |region: &RegionId| {
             let awaits_closing = |server: &ServerId| {
@@ -237,9 +264,12 @@ mod tests {
                     }),
                 )
             };
-            Progress::new(&world, &Vec::from_iter(world.edition().server_ids().map(report)), |_| {
-                Some(EditionId::FIRST)
-            })
+            Progress::new(
+                &world,
+                &Vec::from_iter(world.edition().server_ids().map(report)),
+                &[].into(),
+                |_| Some(EditionId::FIRST),
+            )
             .is_whole
         };
         assert_eq!([0, 1, 2].map(is_whole), [true, true, false]);
@@ -351,9 +381,10 @@ mod tests {
                 (ServerId(server), Some(report))
             });
             assert!(
-                Progress::new(&fixture.world, &reports, |_| Some(EditionId::FIRST)).awaits_council
+                Progress::new(&fixture.world, &reports, &[].into(), |_| Some(EditionId::FIRST))
+                    .awaits_council
             );
-            Progress::new(&fixture.world, &reports, |_| Some(EditionId(1))).is_whole
+            Progress::new(&fixture.world, &reports, &[].into(), |_| Some(EditionId(1))).is_whole
         };
         assert!(is_whole(|_| {}));
         assert!(!is_whole(|it| it.standing = Standing::Restoring));

@@ -59,7 +59,11 @@ pub fn least_loaded(
     conditions: &Conditions,
     region: RegionId,
 ) -> Option<Vec<ServerId>> {
-    let (edition, loads) = (world.edition(), loads(world, conditions));
+    let (edition, mut loads) = (world.edition(), loads(world, conditions));
+    for (region, seat, _) in edition.promises() {
+        let load = &mut loads[edition.group(region)[seat.index()].index()];
+        *load = load.saturating_sub(conditions.entities[region.index()]);
+    }
     let group = edition.group(region);
     let mut servers = Vec::from_iter(conditions.sound.iter().copied());
     servers.sort_by_cached_key(|it| {

@@ -1,7 +1,9 @@
 //! What a draft would do, and whether anybody should sign it.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
-use baton_protocol::{AgencyId, Amendment, AmendmentError, Edition, RegionId, World};
+use baton_protocol::{AgencyId, Amendment, AmendmentError, Edition, RegionId, ServerId, World};
 use baton_setup::Draft;
 
 use crate::REFUSED;
@@ -9,33 +11,46 @@ use crate::REFUSED;
 /// One step of a draft.
 pub struct Reviewed<'a> {
     pub step: &'a Draft,
+    /// The newest edition that it may be enacted on.
     pub before: Edition,
     /// With the seats that the step promises, as if they had been claimed.
     pub after: Edition,
+    /// The servers that it retires, once every open promise is kept too.
+    pub retires: BTreeSet<ServerId>,
     /// `None` once it has enough signatures.
     pub lack: Option<AmendmentError>,
 }
 
 /// Fails for a draft that could never be enacted, or that nobody should sign. Its seals must be true.
 pub fn review<'a>(world: &World, draft: &'a Draft) -> Result<Vec<Reviewed<'a>>> {
-    let first = draft.amendment.base(world).map_or_else(|| draft.amendment.predecessor(world), Ok);
-    let mut edition = first.context(REFUSED)?.clone();
+    let (mut drafted, f) = (draft.amendment.drafted_for(world).context(REFUSED)?, world.f());
+    let mut edition = drafted.clone();
     let review_step = |step: &'a Draft| {
         let Draft { amendment, seals, .. } = step;
-        ensure!(edition.takes(amendment), AmendmentError::OtherPredecessor);
+        let before = amendment.bases(world).last().unwrap_or(&edition).clone();
+        ensure!(before.takes(amendment), AmendmentError::OtherPredecessor);
         ensure!(amendment.takeover().is_none(), "only a standby asks for a takeover");
-        let amendment = &amendment.upon(&edition);
-        let after = edition.amended(amendment, world.f())?;
-        let before = std::mem::replace(&mut edition, after);
-        let after = edition.as_promised(world.f(), |it| amendment.seats().any(|(.., to)| to == it));
+        if amendment.taker(world).is_none() {
+            amendment.check_stands(&drafted, &before, f)?;
+        }
+        (drafted, edition) = (drafted.after(amendment, f)?, before.after(amendment, f)?);
+        let (retires, amendment) = (amendment.retires(&before, f)?, &amendment.upon(&before));
+        let after = edition.as_promised(f, |it| amendment.seats().any(|(.., to)| to == it));
         check_none_returns(&before, &after)?;
-        check_replacements_stand(&before, amendment, world.f())?;
+        check_replacements_stand(&before, amendment, f)?;
         check_stewards(&before, &after)?;
+        check_stewards(&before.as_promised(f, |_| true), &edition.as_promised(f, |_| true))?;
         let lack =
             amendment.check_signers_in(world, &before, &seals.keys().copied().collect()).err();
-        Ok(Reviewed { step, before, after, lack })
+        Ok(Reviewed { step, before, after, retires, lack })
     };
     draft.steps().map(review_step).collect::<Result<_>>().context(REFUSED)
+}
+
+/// Why a takeover has voided this draft, if one has.
+pub fn why_void(world: &World, draft: &Draft) -> Option<AmendmentError> {
+    let why = review(world, draft).err()?.downcast().ok()?;
+    matches!(why, AmendmentError::Void(_)).then_some(why)
 }
 
 /// Refuses an amendment that gives a seat to a retired server. Its key may have leaked since, and whoever

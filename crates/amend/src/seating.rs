@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use baton_protocol::{AgencyId, Clause, Edition, RegionId, ServerId};
+use baton_protocol::{AgencyId, Clause, Edition, RegionId, ServerId, World};
 
 use crate::NewServer;
 
@@ -39,12 +39,13 @@ pub fn replacing(
 /// regions that had the same servers get the same newcomer, so that they go on sharing their
 /// signatures and packets.
 pub fn moving(
-    edition: &Edition,
+    world: &World,
     seats: impl IntoIterator<Item = (RegionId, ServerId)>,
     candidates: &BTreeSet<ServerId>,
 ) -> Result<Vec<Clause>> {
+    let (edition, then) = (world.edition(), world.edition().as_promised(world.f(), |_| true));
     let mut loads =
-        BTreeMap::from_iter(candidates.iter().map(|it| (*it, edition.hosted_by(*it).count())));
+        BTreeMap::from_iter(candidates.iter().map(|it| (*it, then.hosted_by(*it).count())));
     let (mut groups, mut chosen) = (BTreeMap::new(), BTreeMap::new());
     let mut clauses = Vec::new();
     for (region, leaver) in seats {
@@ -71,9 +72,11 @@ pub fn moving(
 
 /// Lists the servers of the next agency to be admitted, and promises each about as many seats as the others have on average.
 /// They come from the busiest servers, which keep at least half of theirs, and in whole chains where that allows.
-pub fn admitting(edition: &Edition, servers: Vec<NewServer>) -> Vec<Clause> {
-    let seated = edition.seated_servers().into_iter();
-    let mut loads = BTreeMap::from_iter(seated.map(|it| (it, edition.hosted_by(it).count())));
+/// Seats that are promised already count as gone.
+pub fn admitting(world: &World, servers: Vec<NewServer>) -> Vec<Clause> {
+    let (edition, then) = (world.edition(), world.edition().as_promised(world.f(), |_| true));
+    let seated = then.seated_servers().into_iter();
+    let mut loads = BTreeMap::from_iter(seated.map(|it| (it, then.hosted_by(it).count())));
     let share = loads.values().sum::<usize>().div_ceil(loads.len() + servers.len());
     let share = share.min(edition.groups().len().div_ceil(servers.len().max(1)));
     // An agency has at most one seat in a region.

@@ -17,6 +17,7 @@ use baton_setup::{Draft, WorldFolder};
 use crate::{
     Progress, Reports, check_addresses,
     progress::{check_quorums, check_quorums_afresh},
+    why_void,
 };
 
 pub const REFUSED: &str = "the reconfiguration is refused";
@@ -80,23 +81,25 @@ impl Submitter<'_> {
                 // are stopped. We ourselves can go on without that.
                 let rest = Some(Arc::new(step.to_petition()));
                 self.client.petitions(rest, self.timeout.min(BRIEF_SURVEY)).wait().ok();
-                while self.taker_of(&step.amendment).is_none() {
+                while self.taker_of(&step.amendment).is_none() && why_void(world, step).is_none() {
                     let reports = self.client.survey(self.timeout.min(BRIEF_SURVEY))?;
                     if check_quorums(world, &step.amendment, &reports, |it| self.edition_of(it))
                         .is_ok()
                     {
                         break;
                     }
-                    watch(&Progress::of(self.client, &reports))?;
+                    watch(&Progress::of_draft(self.client, draft, &reports))?;
                     thread::sleep(SURVEY_GAP);
                 }
                 self.enact_step(step)
             };
-            go_on().map_err(|error| match self.taker_of(&step.amendment) {
-                Some(other) if other != step.amendment.hash() => {
-                    error.context("its first steps are enacted, and the rest never will be")
-                }
-                _ => error.context(OutcomeUnknown(
+            let is_dead = || match self.taker_of(&step.amendment) {
+                Some(taker) => taker != step.amendment.hash(),
+                None => why_void(self.client.world(), step).is_some(),
+            };
+            go_on().map_err(|error| match is_dead() {
+                true => error.context("its first steps are enacted, and the rest never will be"),
+                false => error.context(OutcomeUnknown(
                     "its first steps are enacted: submit it again for the rest".into(),
                 )),
             })?;
@@ -105,14 +108,20 @@ impl Submitter<'_> {
     }
 
     /// How far the groups have got, by the servers that answer soon.
-    pub fn glance(&self) -> Result<Progress> {
-        Ok(Progress::of(self.client, &self.client.survey(self.timeout.min(BRIEF_SURVEY))?))
+    pub fn glance(&self, draft: &Draft) -> Result<Progress> {
+        let reports = self.client.survey(self.timeout.min(BRIEF_SURVEY))?;
+        Ok(Progress::of_draft(self.client, draft, &reports))
     }
 
     /// Shows `watch` how far the groups have got until they are whole, even if no server answers for now.
-    pub fn follow(&self, mut watch: impl FnMut(&Progress) -> Result<()>) -> Result<()> {
+    pub fn follow(
+        &self,
+        draft: &Draft,
+        mut watch: impl FnMut(&Progress) -> Result<()>,
+    ) -> Result<()> {
         loop {
-            let progress = Progress::of(self.client, &self.client.survey(self.timeout)?);
+            let progress =
+                Progress::of_draft(self.client, draft, &self.client.survey(self.timeout)?);
             watch(&progress)?;
             if progress.is_whole {
                 return Ok(());
@@ -131,6 +140,7 @@ impl Submitter<'_> {
             let newest = self.client.world().edition().id();
             // Once an amendment has its number, as another agency may have seen to, that is the answer.
             if let (Err(error), None) = (self.send(step), self.taker_of(amendment)) {
+                why_void(self.client.world(), step).map_or(Ok(()), Err).context(REFUSED)?;
                 let doubt = "it was submitted before, or left with the control plane, and may yet be enacted. \
                              It is not sent now";
                 return Err(match self.was_submitted(amendment)? {
@@ -168,6 +178,7 @@ impl Submitter<'_> {
     }
 
     fn send(&self, step: &Draft) -> Result<()> {
+        why_void(self.client.world(), step).map_or(Ok(()), Err)?;
         let (world, reports) = (self.client.world(), self.survey_for(step)?);
         if self.taker_of(&step.amendment).is_none() {
             let is_open = world.edition().takes(&step.amendment);
@@ -186,6 +197,7 @@ impl Submitter<'_> {
                 .bill(&Draft { amendment: amendment.clone(), ..step.clone() })
                 .context(REFUSED)?;
             Verifier::new(world.clone()).bill(&bill).context(REFUSED)?;
+            amendment.check_is_as_shown(world).context(REFUSED)?;
             self.folder.iter().try_for_each(|folder| folder.mark_submitted(&step.amendment))?;
             self.client.submit_bill(Arc::new(bill)).context(REFUSED)?;
         }
@@ -199,7 +211,8 @@ impl Submitter<'_> {
             let is_silent =
                 |id: &&ServerId| reports.iter().any(|(it, report)| it == *id && report.is_none());
             world.edition().groups().all(|it| it.iter().filter(is_silent).count() <= world.f())
-                && check_quorums(world, &step.amendment, reports, |_| None).is_ok()
+                && check_quorums(world, &step.amendment.upon(world.edition()), reports, |_| None)
+                    .is_ok()
                 && check_addresses(world, step, reports).is_ok()
         };
         while 2 * patience < self.timeout {

@@ -78,7 +78,8 @@ pub enum Clause {
         amends: EditionId,
         follows: Hash,
     },
-    /// Lets a standby claim this seat once it runs, in place of any other that could.
+    /// Lets a standby claim this seat once it runs, in place of any other that could. Since format 12 a seat
+    /// can be promised both within its holder's agency and to another.
     Promise {
         region: RegionId,
         seat: Seat,
@@ -86,6 +87,13 @@ pub enum Clause {
     },
     /// Blocks are played by the rules of format 12 from now on. Only an older world needs it.
     Format12,
+    /// Stands for a signed [`Clause::Reseat`] that changes nothing, since that server has the seat already,
+    /// or the standby that has replaced it.
+    Seated {
+        region: RegionId,
+        seat: Seat,
+        server: ServerId,
+    },
 }
 
 /// What agencies sign.

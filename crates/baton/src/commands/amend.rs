@@ -133,7 +133,7 @@ impl Amend {
             }
             Step::List => {
                 let client = self.connection.open()?;
-                let open = self.proposals(&client, None)?;
+                let open = proposals::standing(client.world(), self.proposals(&client, None)?);
                 if open.is_empty() {
                     remark("No proposal waits for signatures.");
                 }
@@ -307,9 +307,9 @@ impl Amend {
         let mut follow = || {
             folder.write_amendments(world)?;
             if waiting.no_wait {
-                return show(&submitter.glance()?);
+                return show(&submitter.glance(draft)?);
             }
-            submitter.follow(&mut show)?;
+            submitter.follow(draft, &mut show)?;
             // Each new server's claim is a further amendment.
             Ok(folder.write_amendments(world)?)
         };

@@ -84,6 +84,34 @@ fn audit(shell: &Shell, recorder: Background, last: &Value) -> Value {
 }
 
 #[test]
+fn a_server_that_never_starts_holds_up_no_later_change_and_its_claim_voids_one_that_names_its_seats()
+ {
+    let (shell, mut servers) = running_world();
+    shell.ok(&format!("enrol parks --name parks --server localhost:{}", shell.port() + 4));
+    post(&shell, "parks", "fire", "parks.card.toml");
+    post(&shell, "fire", "parks", "world.toml");
+    let admission = agree(&shell, "admit fire/parks.card.toml", &["fire", "health", "roads"]);
+    shell.ends_with(1, "amend status -w parks");
+    let quota = agree(&shell, "quota fire --entities-max 9", &["fire", "health"]);
+    shell.ok(&format!("amend approve {} -w roads", quota["id"].as_str().unwrap()));
+    await_whole(&shell, "parks", 2);
+
+    let does = admission["does"].to_string();
+    let (server, giver) = (0..4)
+        .flat_map(|server| AGENCIES.map(|agency| (server, agency)))
+        .find(|(server, agency)| does.contains(&format!("place of server {server} ({agency})")))
+        .unwrap();
+    let what = format!("replace {server} --address localhost:{}", shell.port() + 5);
+    let replacement = agree(&shell, &what, &[giver]);
+    servers.push(serve(&shell, "parks"));
+    await_whole(&shell, "parks", 3);
+    let other = AGENCIES.into_iter().find(|it| *it != giver).unwrap();
+    assert!(shell.run(&format!("amend list -w {other}")).errors.contains("it is void"));
+    let approval = format!("amend approve {} -w {other}", replacement["id"].as_str().unwrap());
+    shell.fails(&approval, "server 4, which its signers were not shown");
+}
+
+#[test]
 fn an_agency_joins_with_a_server_and_inherits_from_one_that_is_expelled() {
     let (shell, mut servers) = running_world();
     let recorder = record(&shell, "fire");

@@ -44,6 +44,7 @@ impl Bills {
         let act = Arc::new(bill.act());
         if !self.has_checked(&act) {
             chamber.verifier.act(&act)?;
+            act.amendment.check_is_as_shown(chamber.world)?;
         }
         let is_first = self.first.is_none();
         self.first.get_or_insert_with(|| (act.clone(), bill.parts()));

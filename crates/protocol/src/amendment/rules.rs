@@ -57,6 +57,10 @@ pub enum AmendmentError {
     NoSuccessor(ServerId),
     #[error("it gives a seat to server {0}, which a standby has replaced since it was drafted")]
     TakenOver(ServerId),
+    #[error("it would now take the place of server {0}, which its signers were not shown")]
+    Unshown(ServerId),
+    #[error("it is void, and must be drafted again, since a server has taken over meanwhile: {0}")]
+    Void(Box<AmendmentError>),
     #[error("it needs {0}")]
     TooFewSigners(String),
     #[error("its proof does not enact it")]
@@ -95,7 +99,9 @@ impl Amendment {
             Clause::Address { server, .. } | Clause::Retire(server) | Clause::Pardon(server) => {
                 Some([owner(server), None])
             }
-            Clause::Reseat { region, seat, server } | Clause::Promise { region, seat, server } => {
+            Clause::Reseat { region, seat, server }
+            | Clause::Seated { region, seat, server }
+            | Clause::Promise { region, seat, server } => {
                 Some([edition.server_at(*region, *seat).as_ref().and_then(owner), owner(server)])
             }
             Clause::Steward { region, agency } => {

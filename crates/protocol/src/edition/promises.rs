@@ -7,10 +7,34 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use crate::*;
 
+/// A seat can be promised to one of each. The outsider has it in the end, whichever claims it first, so an agency
+/// cannot undo another's admission by replacing its own server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Claimant {
+    /// It is of the holder's agency.
+    Colleague,
+    Outsider,
+}
+
 impl Edition {
-    /// Each promised seat, with the standby that may claim it.
+    /// Before format 12 all claimants counted as colleagues.
+    pub(super) fn promise(&mut self, region: RegionId, seat: Seat, to: ServerId) {
+        let holder = self.group(region)[seat.index()];
+        let is_outsider = self.plays_format12() && self.agency_of(holder) != self.agency_of(to);
+        let claimant = if is_outsider { Claimant::Outsider } else { Claimant::Colleague };
+        self.promised.insert((region, seat, claimant), to);
+    }
+
+    /// Files the open promises under the present rules.
+    pub(super) fn renew_promises(&mut self) {
+        for ((region, seat, _), to) in std::mem::take(&mut self.promised) {
+            self.promise(region, seat, to);
+        }
+    }
+
+    /// Each promised seat, with a standby that may claim it.
     pub fn promises(&self) -> impl Iterator<Item = (RegionId, Seat, ServerId)> {
-        self.promised.iter().map(|(&(region, seat), server)| (region, seat, *server))
+        self.promised.iter().map(|(&(region, seat, _), server)| (region, seat, *server))
     }
 
     /// The standbys that have been promised seats.
@@ -30,22 +54,25 @@ impl Edition {
     pub fn as_promised(&self, f: usize, claims: impl Fn(ServerId) -> bool) -> Self {
         let (seated_agencies, standbys) = Default::default();
         let mut then = Self { seated_agencies, standbys, ..self.clone() };
-        for ((region, seat), server) in then.promised.extract_if(.., |_, it| claims(*it)) {
+        for ((region, seat, _), server) in then.promised.extract_if(.., |_, it| claims(*it)) {
             Arc::make_mut(&mut then.rosters[region.index()]).servers[seat.index()] = server;
         }
         then.follow_seats(self, f);
         then
     }
 
-    /// A promise lapses when its seat changes hands, or its server is seated or retired. It also does once
-    /// that server's agency has another seat in the group.
+    /// A promise lapses when its seat changes hands, or an outsider's when it passes to another agency. It also
+    /// does once its server is seated or retired, or that server's agency has another seat in the group.
     pub(super) fn drop_lapsed_promises(&mut self, before: &Self) {
         let mut promised = std::mem::take(&mut self.promised);
-        promised.retain(|&(region, seat), server| {
+        promised.retain(|&(region, seat, claimant), server| {
+            let [was, is] = [before, self].map(|it| it.group(region)[seat.index()]);
+            let has_stayed = match claimant {
+                Claimant::Colleague => was == is,
+                Claimant::Outsider => self.agency_of(was) == self.agency_of(is),
+            };
             let is_rival = |it: ServerId| self.agency_of(it) == self.agency_of(*server);
-            self.server_at(region, seat) == before.server_at(region, seat)
-                && self.is_standby(*server)
-                && !self.others_at(region, seat).any(is_rival)
+            has_stayed && self.is_standby(*server) && !self.others_at(region, seat).any(is_rival)
         });
         self.promised = promised;
     }

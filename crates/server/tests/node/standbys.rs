@@ -255,6 +255,22 @@ fn steward(edition: &Edition, agency: u16) -> Amendment {
 }
 
 #[test]
+fn the_council_refuses_a_draft_that_would_now_retire_the_standby_in_place_of_the_dead_server() {
+    let mut crews = with_standby();
+    let clause = Clause::Reseat { region: ABROAD, seat: Seat(0), server: ServerId(AT_HOME) };
+    let draft = Amendment::to(crews.fixture.world.edition(), vec![clause]);
+    let seals = crews.fixture.bill(draft.clone(), &[1, 2, 3]).seals;
+    crews.switch_off(DEAD);
+    crews.run_ms(WAIT_MS + 8_000);
+    let bill = Bill { seals, ..crews.fixture.bill(draft.upon(crews.fixture.world.edition()), &[]) };
+    assert!(Verifier::new(crews.fixture.world.clone()).bill(&bill).is_ok(), "all else is sound");
+    crews.submit(&Request::Bill(Arc::new(bill)));
+    crews.run_ms(5_000);
+    assert_eq!(epoch(&crews), 1);
+    assert_votes(&crews, SPARE, ABROAD);
+}
+
+#[test]
 fn a_standby_that_dies_as_its_takeover_is_enacted_blocks_no_later_amendment() {
     for (dead, region, mate) in [(DEAD, ABROAD, 5), (AT_HOME, HOME, 1)] {
         let mut crews = Crews::with(|charter| {

@@ -3,6 +3,7 @@
 use std::{fmt, io};
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_amend::why_void;
 use baton_protocol::World;
 use baton_setup::Draft;
 use serde::Serialize;
@@ -32,6 +33,13 @@ impl fmt::Display for Proposal {
     }
 }
 
+/// Leaves out those that are void, and says why they are.
+pub fn standing(world: &World, mut open: Vec<Draft>) -> Vec<Draft> {
+    let tell = |draft: &Draft, why| remark(format!("Proposal {:.ID_DIGITS$}: {why}.", draft.id()));
+    open.retain(|draft| why_void(world, draft).map(|why| tell(draft, why)).is_none());
+    open
+}
+
 pub fn with_id(open: Vec<Draft>, id: &str) -> Result<Draft> {
     ensure!(id.len() >= ID_DIGITS, "a proposal's id has {ID_DIGITS} digits");
     let id = id.to_ascii_lowercase();
@@ -43,6 +51,7 @@ pub fn with_id(open: Vec<Draft>, id: &str) -> Result<Draft> {
 
 /// Shows each in turn, until the operator says yes to one.
 pub fn by_asking(world: &World, open: Vec<Draft>) -> Result<Draft> {
+    let open = standing(world, open);
     ensure!(!open.is_empty(), "no proposal waits for signatures");
     for draft in open {
         remark(format!("{}Sign it? Type yes or no.", Proposal::new(world, &draft)?));

@@ -1,6 +1,9 @@
 //! What an amendment does, in plain words, for those who are asked to sign it.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use anyhow::Result;
 use baton_amend::{Reviewed, review};
@@ -29,7 +32,7 @@ impl Wording {
     /// Fails where [`review`] does.
     pub fn new(world: &World, draft: &Draft) -> Result<Self> {
         let mut sequel = None;
-        for Reviewed { step: Draft { amendment, seals, .. }, before, after, lack } in
+        for Reviewed { step: Draft { amendment, seals, .. }, before, after, retires, lack } in
             review(world, draft)?.iter().rev()
         {
             let taker = amendment.taker(world);
@@ -44,6 +47,12 @@ impl Wording {
             };
             let mut does =
                 [terms_changed(before, after)?, differences(world, before, after)].concat();
+            does.extend(withdrawals(before, after));
+            does.extend(retires.iter().map(|it| {
+                let when =
+                    if after.is_retired(*it) { "" } else { " once promised places are taken" };
+                format!("retires {}, which is left in no group{when}", server_name(after, *it))
+            }));
             if amendment.clauses.iter().any(|it| matches!(it, Clause::Promise { .. })) {
                 does.push("changes no group until its new server is running".into());
             }
@@ -93,9 +102,26 @@ fn terms_changed(before: &Edition, after: &Edition) -> Result<Vec<String>> {
     Ok(lines)
 }
 
+fn server_name(edition: &Edition, id: ServerId) -> String {
+    format!("server {id} ({})", edition.agency(edition.agency_of(id)).name)
+}
+
+/// The places that servers were promised, and will not get after all.
+fn withdrawals(before: &Edition, after: &Edition) -> Vec<String> {
+    let (kept, mut lost) = (BTreeSet::from_iter(after.promises()), BTreeMap::<_, Vec<_>>::new());
+    for (region, _, server) in before.promises().filter(|it| !kept.contains(it)) {
+        lost.entry(server).or_default().push(region);
+    }
+    let line = |(server, regions): (ServerId, Vec<RegionId>)| {
+        let (name, regions) = (server_name(after, server), in_ranges(&regions));
+        format!("takes back the places that {name} was promised in regions {regions}")
+    };
+    lost.into_iter().filter(|(server, _)| !after.is_retired(*server)).map(line).collect()
+}
+
 /// It compares the two editions and does not read the clauses, so that none can hide behind another.
 fn differences(world: &World, before: &Edition, after: &Edition) -> Vec<String> {
-    let name = |id: ServerId| format!("server {id} ({})", after.agency(after.agency_of(id)).name);
+    let name = |id: ServerId| server_name(after, id);
     let mut lines = Vec::new();
     for id in after.server_ids() {
         let Server { key, address, .. } = after.server(id);
@@ -142,10 +168,6 @@ fn differences(world: &World, before: &Edition, after: &Edition) -> Vec<String> 
     lines.extend(after.server_ids().filter(|it| after.pardons(*it, before.id())).map(|server| {
         format!("pardons {} for everything that it has signed so far", name(server))
     }));
-    let retired = before.active_servers().filter(|server| after.is_retired(*server));
-    lines.extend(
-        retired.map(|server| format!("retires {}, which is left in no group", name(server))),
-    );
     lines
 }
 
