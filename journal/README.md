@@ -55,6 +55,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [standing-order](standing-order.md): the council resumes an interrupted world on an order that was signed earlier, and never over a pause.
 - [blocks-without-ticks](blocks-without-ticks.md): servers rejoin and seats change in a pause, by blocks that readers never see.
 - [successors](successors.md): `replace` and `admit` only promise seats, which the new server claims once it runs.
+- [drafts-as-shown](drafts-as-shown.md): a draft is void once a takeover makes it retire a server that its signers were not shown.
 - [standbys](standbys.md): a standby asks for a silent server's seats on the word of its mates, and drafts outlast that.
 - [amendments](amendments.md): seats change hands by signed amendments, which one region orders and each adopts once its newcomer is ready.
 
@@ -209,6 +210,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [replay](replay.md): a recording feeds the gateway's mirror, and each request names its own time.
 - [named-recorders](named-recorders.md): servers keep what a named recorder lacks, and the world is held before that outgrows their disks.
 - [recordings-in-parts](recordings-in-parts.md): recordings are compressed, indexed and shared out, and read on every core.
+- [recorded-ticks](recorded-ticks.md): what has been recorded outlives its recorder, and a recorder signs only for what joins on.
 - [recorders-at-full-size](recorders-at-full-size.md): a large recorder reads in lanes, writes on another thread, and downloads many checkpoints at once.
 - [lithgow](lithgow.md): a real town's evacuation through the gateways, with a liar and a split.
 - [shapes](shapes.md): zones and perimeters are records of their agency, in one of at most eight regions, and a gateway counts who is inside.
