@@ -23,4 +23,6 @@ The model is the seeded test in `amend/src/stories.rs`, which runs the real draf
 
 **Left.** A claim by a third agency can void an expulsion that names the same seat, and so can a takeover from a server that was to be given one. The agencies then sign again.
 
+My first rule took any colleague of a retired server for its standby, and an existing test caught that. The retired server must have been the seat's last holder.
+
 **A promise that changed.** Promise 303 said "a takeover voids no draft", and the manual "If any reconfiguration but a takeover is enacted first, ... propose again". A takeover now voids a draft that would do what its signers were not shown.

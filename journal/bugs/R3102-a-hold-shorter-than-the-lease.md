@@ -13,3 +13,4 @@
 **Cost.** Servers keep up to a lease of ticks for a recorder with a short hold, and warn of it later.
 
 **Tests.** `a_hold_that_is_shorter_than_the_lease_keeps_a_lease_of_ticks_even_in_a_pause`.
+`a_dead_recorder_does_not_hold_the_world_beside_another_which_fills_its_gap` made its gap by this very bug. Its world now has a lease of 10 s, and its checks are the same.

@@ -104,7 +104,7 @@ fn a_server_that_never_starts_holds_up_no_later_change_and_its_claim_voids_one_t
     let what = format!("replace {server} --address localhost:{}", shell.port() + 5);
     let replacement = agree(&shell, &what, &[giver]);
     servers.push(serve(&shell, "parks"));
-    await_whole(&shell, "parks", 3);
+    eventually(|| (shell.run("amend status -w parks --json").json()["edition"] == 3).then_some(()));
     let other = AGENCIES.into_iter().find(|it| *it != giver).unwrap();
     assert!(shell.run(&format!("amend list -w {other}")).errors.contains("it is void"));
     let approval = format!("amend approve {} -w {other}", replacement["id"].as_str().unwrap());

@@ -210,14 +210,16 @@ fn a_recorder_with_no_name_marks_its_gap_without_its_parts() {
 
 #[test]
 fn a_dead_recorder_does_not_hold_the_world_beside_another_which_fills_its_gap() {
-    let (shell, _up) = forgetful_world(Some(0));
+    // No hold is shorter than the lease.
+    let mut shell = owing_few_ticks("--grid 1x1 --population 10 --lease 10");
+    shell.variables.push(("BATON_HISTORY_MIB", "0".into()));
+    let _up = shell.up(".").0;
     let [ours, _theirs] =
         ["record kept --hold 10", "record theirs --agency agency-1"].map(|it| shell.start(it));
     await_named(&shell, 2);
     shell.ok("clock start --speed 10");
     await_recorded(&shell, "kept", 20);
     assert!(ours.end("TERM").success());
-    // The other recorder hurries the council only after an eighth of its hour, which takes 45 s.
     let stop = shell.json("audit kept")["ticks_checked"].as_u64().unwrap();
     for due in [stop + 4_500, stop + 9_000] {
         eventually(|| (shell.json("clock")["tick"].as_u64()? > due).then_some(()));
@@ -386,7 +388,12 @@ fn a_region_that_is_added_to_a_recording_late_does_not_count_as_whole() {
 
 #[test]
 fn a_recorder_with_a_late_from_neither_skips_nor_signs_for_ticks_that_no_recording_has() {
-    let (shell, _up) = without_its_recorder(None, "");
+    let shell = owing_few_ticks("--grid 1x1 --population 10 --lease 20");
+    let (_up, first) = (shell.up(".").0, shell.start("record kept"));
+    await_named(&shell, 1);
+    shell.ok("clock start --speed 10");
+    await_recorded(&shell, "kept", 20);
+    assert!(first.end("TERM").success());
     let tick = || shell.json("clock")["tick"].as_u64().unwrap();
     let late = tick() + 600;
     eventually(|| (tick() > late + 200).then_some(()));
@@ -395,7 +402,7 @@ fn a_recorder_with_a_late_from_neither_skips_nor_signs_for_ticks_that_no_recordi
     // This one has begun late by the time that it asks for a name.
     shell.ok(&format!("record spare --unnamed --from {late} --until {}", late + 100));
     let _spare = shell.start("record spare");
-    assert!(eventually(|| signed(1)) <= signed(0).unwrap_or(0));
+    assert!(eventually(|| signed(1)) < late - 200);
 
     let second = shell.start(&format!("record second --from {late}"));
     eventually(|| (signed(2) > Some(late) && signed(1) > Some(late)).then_some(()));
