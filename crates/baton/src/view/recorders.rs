@@ -14,6 +14,9 @@ pub struct RecorderView {
     owner: AgencyId,
     #[serde(skip)]
     is_expelled: bool,
+    /// Where it is to begin, if it has signed for nothing.
+    #[serde(skip)]
+    start: Option<Tick>,
     agency: String,
     name: String,
     /// Such as `0-7,12`.
@@ -48,6 +51,12 @@ impl RecorderView {
         Self {
             owner: it.terms.agency,
             is_expelled: !edition.is_member(it.terms.agency),
+            start: it
+                .terms
+                .regions
+                .iter()
+                .filter_map(|it| entry.annex.recorders.recorded(it))
+                .min(),
             agency: name(&it.terms.agency),
             name: it.terms.name.clone(),
             regions: RegionList::from_iter(it.terms.regions.iter()).to_string(),
@@ -82,6 +91,7 @@ impl RecorderView {
     /// What to tell operators if it is at risk.
     fn warning(&self) -> String {
         let Self { agency, name, .. } = self;
+        let tick = self.tick.or(self.start).unwrap_or_default();
         if let Some(region) = self.missed_region {
             let (state, kept) = match self.lost {
                 true => ("LOST", "Another recording has those that the servers may have dropped"),
@@ -99,13 +109,12 @@ impl RecorderView {
             }
             false => ("AT RISK", "The servers keep the next for now"),
         };
-        let stops = self.tick.map_or("has no tick yet".into(), |it| format!("stops at tick {it}"));
         let remedy = match self.is_expelled {
             true => "Its agency is expelled, so name another recorder",
             false => "Run its `baton record` again",
         };
         format!(
-            "RECORDING {state}: {agency}'s {stops}. {advice}.\n  {remedy} now. \
+            "RECORDING {state}: {agency}'s stops at tick {tick}. {advice}.\n  {remedy} now. \
              If it is over, run `baton recorders drop {agency}/{name}`."
         )
     }
