@@ -9,6 +9,8 @@ use baton_protocol::*;
 use crate::run::{Run, TICKS, events};
 
 pub static HONEST: LazyLock<Run> = LazyLock::new(|| Run::play(1, 2, 2));
+/// Few histories have a rider who crosses a border.
+pub static WITH_RIDER: LazyLock<Run> = LazyLock::new(|| Run::play(5, 2, 2));
 
 /// An event, and where it is.
 #[derive(Clone, Debug)]
@@ -38,12 +40,17 @@ impl Spot {
 }
 
 pub struct Doctor {
+    pub run: &'static Run,
     pub entries: Vec<Entry>,
 }
 
 impl Doctor {
     /// The honest history, without the reads that would give a forgery away by other means.
     pub fn new() -> Self {
+        Self::of(&HONEST)
+    }
+
+    pub fn of(run: &'static Run) -> Self {
         let is_read = |entry: &Entry| {
             matches!(
                 entry,
@@ -51,7 +58,7 @@ impl Doctor {
             )
         };
         let doctor =
-            Self { entries: HONEST.entries.iter().filter(|e| !is_read(e)).cloned().collect() };
+            Self { run, entries: run.entries.iter().filter(|e| !is_read(e)).cloned().collect() };
         assert!(doctor.audit().ok);
         doctor
     }
@@ -111,14 +118,14 @@ impl Doctor {
             let changes = hash_changes(&block.changes);
             let header = Header { parent, changes, ..(**block.header()).clone() };
             if header != **block.header() {
-                block.commit = Arc::new(HONEST.fixture.certify(header));
+                block.commit = Arc::new(self.run.fixture.certify(header));
             }
             parent = block.header().hash();
         }
     }
 
     pub fn audit(&self) -> Findings {
-        HONEST.audit(Coverage::Complete, &self.entries)
+        self.run.audit(Coverage::Complete, &self.entries)
     }
 
     /// The audit must fail, and name this breach with its entity, region and tick.

@@ -145,7 +145,7 @@ fn a_flood_of_violations_is_counted_and_not_kept() {
 fn certified_nonsense_never_panics() {
     let (mut rng, honest) = (ChaCha8Rng::seed_from_u64(0), Doctor::new());
     for _ in 0..20 {
-        let mut doctor = Doctor { entries: honest.entries.clone() };
+        let mut doctor = Doctor { run: &HONEST, entries: honest.entries.clone() };
         for entry in &mut doctor.entries {
             let Entry::Block(block) = entry else { continue };
             for _ in 0..20 {

@@ -182,7 +182,7 @@ fn an_entity_altered_in_transit() {
 
 #[test]
 fn a_rider_left_behind() {
-    let mut doctor = Doctor::new();
+    let mut doctor = Doctor::of(&crate::doctor::WITH_RIDER);
     let spot = doctor.find(|e| matches!(e, Event::Arrived { riders, .. } if !riders.is_empty()));
     let mut rider = None;
     doctor.alter(&spot, |event| {
@@ -336,7 +336,7 @@ fn leaving_out_any_event_that_changes_an_entity_is_noticed() {
     let matters =
         |spot: &Spot| !matches!(spot.event, Event::Answered { .. }) && spot.tick < Tick(TICKS - 40);
     for spot in honest.spots().filter(matters).step_by(37) {
-        let mut doctor = Doctor { entries: honest.entries.clone() };
+        let mut doctor = Doctor { entries: honest.entries.clone(), ..honest };
         doctor.replace(&spot, []);
         assert!(!doctor.audit().ok, "{spot:?}");
     }

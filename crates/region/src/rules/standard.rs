@@ -7,6 +7,7 @@ use crate::{
     Rules,
     dice::Dice,
     motion::{Offset, divide_rounding},
+    rules::true_to_plan,
 };
 
 /// An orbit's chords are about this fraction of its radius, and so dip 0.2% inside the circle.
@@ -21,7 +22,9 @@ impl StandardRules {
     pub fn set_off(entity: Entity, start: Tick, tick_hz: u32) -> Entity {
         let at = entity.motion.from;
         let walker = Walker { at, now: start, speed: entity.speed, tick_hz };
-        Entity { motion: walker.follow(&entity, &Motion::still(at, start)), ..entity }
+        let still = Entity { motion: Motion::still(at, start), ..entity };
+        let motion = true_to_plan(&still, tick_hz, |it| walker.follow(it, &it.motion));
+        Entity { motion, ..still }
     }
 }
 

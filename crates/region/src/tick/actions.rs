@@ -145,7 +145,11 @@ impl Execution<'_> {
             (Motion { since, ..motion }, status)
         } else {
             let (from, since) = (self.starting_point(entity), motion.since.max(self.now));
-            (Motion { from, since, ..motion }, Status::Free)
+            // A wait at a border has used up none of the leg.
+            let has_waited = status != Status::Free && self.edition.plays_format12();
+            let waited = if has_waited { self.now.since(motion.since) } else { 0 };
+            let until = self.resumed(entity, waited).until;
+            (Motion { from, since, until, ..motion }, Status::Free)
         };
         let leaves_its_report = entity.plan == Plan::Stop && motion.velocity != Velocity::default();
         if leaves_its_report && let Some(turned) = self.without_heading(entity) {

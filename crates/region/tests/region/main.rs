@@ -17,6 +17,7 @@ mod land;
 mod lending;
 mod loans;
 mod motion;
+mod plans;
 mod properties;
 mod quotas;
 mod reports;
