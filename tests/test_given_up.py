@@ -138,7 +138,8 @@ def test_a_call_outlasts_a_change_from_the_slowest_speed_to_the_fastest(make_wor
     with baton.connect(world.gateway().address) as ours, ours._line.begin_call() as call:
         world.run("clock", "speed", 10)
         for _ in range(100):
-            assert ours.tick_due() < int(dict(call.headers)["baton-last-tick"])
+            now, headers = ours.tick_due(), dict(call.headers)
+            assert now < int(headers.get("baton-prolong", headers["baton-last-tick"]))
             time.sleep(0.03)
         call.is_answered = True
 
@@ -189,3 +190,30 @@ def test_baton_send_gives_up_only_when_what_it_has_signed_has_expired(make_world
     with pytest.raises(subprocess.CalledProcessError, match="status 3"):
         world.run("send", "set", 0, "given up", "--timeout", 8)
     assert json.loads(world.run("clock", "--json"))["tick"] > signed_after + 5
+
+
+def test_a_row_that_is_let_in_during_a_pause_is_not_dated_before_its_first_tick(make_world):
+    world = make_world("--grid", "1x1")
+    gateway = world.gateway()
+    with baton.connect(gateway.address) as ours, gateway.connect() as line:
+        truck = ours.spawn("vehicle", Metres(5, 5), key="truck")
+        world.run("clock", "pause")
+        eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+        first = ours.tick_due() + 200
+        row = json.dumps({"key": "truck", "x_m": 900, "y_m": 5})
+        head = [
+            "POST /v1/reports HTTP/1.1",
+            f"Host: {gateway.address}",
+            f"Authorization: Bearer {gateway.token('command')}",
+            "Content-Type: application/json",
+            f"Content-Length: {len(row)}",
+            f"baton-first-tick: {first}",
+            "Expect: 100-continue",
+        ]
+        line.sendall("\r\n".join([*head, "", ""]).encode())
+        # The gateway asks for the body once it has let the call in.
+        assert b" 100 " in line.recv(100)
+        world.run("clock", "resume")
+        line.sendall(row.encode())
+        assert b" 200 " in line.recv(1000)
+        assert gateway.json(f"/v1/entities/{truck}")["entity"]["report_tick"] >= first - 1

@@ -1,6 +1,8 @@
 """A program that has died undoes no write of the next one, though its link delays what it sent."""
 
 import contextlib
+import json
+import os
 import re
 import select
 import signal
@@ -36,7 +38,12 @@ def announced(table, metadata):
     return remove.future(table, metadata=metadata)
 
 ours._line.stub.Remove = types.SimpleNamespace(future=announced)
-ours.remove("truck")
+signal.signal(signal.SIGINT, signal.default_int_handler)
+try:
+    ours.remove("truck")
+except KeyboardInterrupt:
+    print("given up", flush=True)
+    sys.stdin.read()
 """
 BLOCKING = "import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])"
 
@@ -77,8 +84,8 @@ def start(world, command, **options):
     return child
 
 
-def kill_a_remover(world, gateway, how="alone"):
-    """Gives the link that holds its removal, and that removal's last tick."""
+def hold_a_removal(world, gateway, how):
+    """Gives the link that holds it, its program, and its last tick."""
     link = Link(world.cleanup, int(gateway.address.split(":")[1]))
     words = [f"127.0.0.1:{link.port}", gateway.certificate, gateway.token("command"), how]
     command = [sys.executable, "-c", BLOCKING + REMOVER, *words]
@@ -88,6 +95,11 @@ def kill_a_remover(world, gateway, how="alone"):
     child.send_signal(signal.SIGUSR1)
     eventually(lambda: link.held, "the removal")
     time.sleep(0.2)
+    return link, child, last_tick
+
+
+def kill_a_remover(world, gateway, how="alone"):
+    link, child, last_tick = hold_a_removal(world, gateway, how)
     child.kill()
     child.wait()
     return link, last_tick
@@ -120,6 +132,51 @@ def test_a_killed_program_is_waited_out_by_any_other_way(make_world, successor):
             world.run("send", "set", truck, "later", "--timeout", PATIENCE_S)
         assert attributes_after(link, ours, truck) == b"later"
         assert ours.tick_due() > last_tick
+
+
+@pytest.mark.parametrize("successor", ["same gateway", "other gateway", "baton send"])
+def test_a_call_that_a_living_worker_gave_up_undoes_no_write_of_its_program(make_world, successor):
+    world = make_world("--grid", "1x1")
+    first, second = world.gateway(), world.gateway()
+    with baton.connect((first if successor == "same gateway" else second).address) as ours:
+        truck = ours.spawn("vehicle", Metres(5, 5), key="truck")
+        link, child, _ = hold_a_removal(world, first, "goes on")
+        child.send_signal(signal.SIGINT)
+        assert child.stdout.readline() == "given up\n"
+        if successor == "baton send":
+            world.run("send", "set", truck, "later", "--timeout", PATIENCE_S)
+        else:
+            ours.send(Set(truck, "later"))
+        assert attributes_after(link, ours, truck) == b"later"
+
+
+@pytest.mark.parametrize("deed", ["set", "erase"])
+def test_baton_send_keeps_behind_a_dead_program_when_an_outage_sets_the_clock_back(
+    make_world, deed
+):
+    world = make_world("--grid", "1x1", "--outage", 20)
+    gateway = world.gateway()
+    with baton.connect(gateway.address) as ours:
+        truck = ours.spawn("vehicle", Metres(5, 5))
+        ours.shapes.draw(
+            {"type": "LineString", "coordinates": [[150.101, -33.499], [150.102, -33.499]]},
+            name="zone",
+        )
+        for server in (2, 3):
+            world.servers[server].kill()
+        last_tick = ours.tick_due() + 60
+        (state_folder() / "calls" / f"{ours.world.id}-agency-0" / "dead").write_text(
+            f"{last_tick}\n"
+        )
+        words = ["set", truck, "later"] if deed == "set" else ["erase", "zone"]
+        command = [BATON, "send", *map(str, words), "--json", "--timeout", "120"]
+        child = start(world, command, cwd=world.folder, stdout=subprocess.PIPE)
+    eventually(lambda: "interrupted" in world.run("clock", "--json"), "the interruption")
+    for key in sorted((world.folder / "keys").glob("agency-[23].server-0.key")):
+        world.serve(key).line()
+    world.run("clock", "resume")
+    sent = json.loads(child.communicate(timeout=150)[0])
+    assert sent.get("certificate", sent)["tick"] > last_tick
 
 
 def test_a_killed_baton_send_is_waited_out(make_world):
@@ -189,6 +246,18 @@ def test_only_the_open_calls_of_a_dead_program_of_the_same_agency_count(state):
     living.disown()
     assert [(it.run, it.caller, it.doubt.last_tick) for it in left()] == [("run", "b", 200)]
     assert Intents("world", "fire").of_the_dead(0) == []
+
+
+def test_what_a_living_process_has_given_up_holds_up_only_the_others_of_its_group(
+    state, monkeypatch
+):
+    living = Intents("world", "police")
+    intent = living.begin("run", "a", None)
+    intent.write(500)
+    intent.give_up()
+    assert ([it.caller for it in left()], living.of_the_dead(0)) == (["a"], [])
+    monkeypatch.setattr(os, "getpgrp", lambda: -1)
+    assert left() == []
 
 
 @pytest.mark.parametrize(("removed", "first_spared"), [((), 20), (["bus"], 21)])

@@ -31,18 +31,19 @@ const GLANCE: Duration = Duration::from_millis(1);
 const GLANCE_AT_CLOCK: Duration = Duration::from_millis(20);
 
 /// Runs `write` once no dead program's write can take effect, and keeps the next program from
-/// overtaking it. The client must [write ahead](baton_client::Options::writes_ahead).
+/// overtaking it. It is given its first tick, since an outage can set the clock back after the wait.
+/// The client must [write ahead](baton_client::Options::writes_ahead).
 pub fn in_turn<T>(
     client: &Client,
     timeout: Duration,
-    write: impl FnOnce() -> Result<T>,
+    write: impl FnOnce(Tick) -> Result<T>,
 ) -> Result<T> {
     let (world, agency) = (client.world(), client.agency());
     let name = format!("{}-{}", world.id(), world.edition().agency(agency).name);
     let folder = state_folder().map(|it| it.join("calls").join(name));
-    if let Ok(folder) = &folder {
-        await_the_dead(client, &of_the_dead(folder), timeout)?;
-    }
+    let dead = folder.as_deref().map(of_the_dead).unwrap_or_default();
+    await_the_dead(client, &dead, timeout)?;
+    let first_tick = dead.last().map_or(Tick(0), |(last, _)| last.next());
     let mut own = folder.and_then(|it| OwnFile::create(&it)).inspect_err(warn).ok();
     let result = thread::scope(|scope| {
         let (_under_way, end) = mpsc::channel::<Infallible>();
@@ -55,7 +56,7 @@ pub fn in_turn<T>(
                 });
             }
         });
-        write()
+        write(first_tick)
     });
     if !result.as_ref().is_err_and(|error| error.is::<OutcomeUnknown>()) {
         own.into_iter().for_each(OwnFile::remove);
@@ -100,9 +101,12 @@ fn await_the_dead(client: &Client, dead: &[(Tick, PathBuf)], timeout: Duration) 
     Ok(())
 }
 
-/// Each dead program's file with its last tick, in order of those.
+/// The file of each dead program, and of each call that our process group has given up, with its last
+/// tick, in order of those.
 fn of_the_dead(folder: &Path) -> Vec<(Tick, PathBuf)> {
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let group = rustix::process::getpgrp().as_raw_nonzero().to_string();
+    let paths = paths.filter(|path| path.extension().is_none_or(|its| *its == *group));
     let mut dead = Vec::from_iter(paths.filter_map(|path| Some((last_tick_in(&path)?, path))));
     dead.sort_unstable();
     dead
@@ -180,5 +184,9 @@ mod tests {
         assert_eq!(modes, [0o700, 0o600]);
         living.file.unlock().unwrap();
         assert_eq!(of_the_dead(&folder).last(), Some(&(Tick(900), living.path)));
+        let group = rustix::process::getpgrp().as_raw_nonzero().get();
+        fs::write(folder.join(format!("ours.{group}")), "950 run a\n").unwrap();
+        fs::write(folder.join(format!("theirs.{}", group + 1)), "999 run b\n").unwrap();
+        assert_eq!(of_the_dead(&folder).last().map(|it| it.0), Some(Tick(950)));
     }
 }

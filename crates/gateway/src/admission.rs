@@ -29,7 +29,7 @@ const TICK_HEADER: &str = "baton-tick";
 /// as long, and a call expires if its caller cannot prolong it for as long.
 const LEASE: Duration = Duration::from_secs(15);
 /// How soon a call that waits for its first tick notices that it has come.
-const GLANCE: Duration = Duration::from_millis(20);
+pub const GLANCE: Duration = Duration::from_millis(20);
 
 pub async fn admit(State(gateway): Shared, request: Request, next: Next) -> Response {
     let Some(role) = request.extensions().get().copied() else { return next.run(request).await };

@@ -43,7 +43,7 @@ pub struct Calls(Mutex<Named>);
 #[derive(Default)]
 struct Named {
     generations: Maxima,
-    /// Last ticks, for requests that a prolongation has overtaken.
+    /// Last ticks, by [`prolonged`], for requests that a prolongation has overtaken.
     prolonged: Maxima,
     open: BTreeMap<Name, Arc<Call>>,
     begun: u64,
@@ -56,6 +56,8 @@ type Name = (Arc<str>, u64, u64);
 pub struct Call {
     client: Arc<Client>,
     pub bearer: Bearer,
+    /// As its request gave them.
+    asked: Ticks,
     /// It is `None` once the call has been given up.
     live: Mutex<Option<Live>>,
 }
@@ -99,8 +101,9 @@ impl Calls {
     ) -> Result<OpenCall> {
         let first = first_tick_in(headers)?.unwrap_or_default();
         let last = tick_in(headers, LAST_TICK_HEADER)?.unwrap_or(Tick::NEVER);
-        let live = Live { ticks: Ticks { first, last }, writes: BTreeSet::new() };
-        let call = Arc::new(Call { client, bearer, live: Mutex::new(Some(live)) });
+        let asked = Ticks { first, last };
+        let live = Live { ticks: asked, writes: BTreeSet::new() };
+        let call = Arc::new(Call { client, bearer, asked, live: Mutex::new(Some(live)) });
         let Some((caller, generation)) = caller_in(headers)? else {
             return Ok(OpenCall { call, named: None });
         };
@@ -112,27 +115,43 @@ impl Calls {
         }
         let older = (caller.clone(), 0, 0)..(caller.clone(), generation, 0);
         named.open.extract_if(older, |_, _| true).for_each(|(_, call)| call.give_up());
-        call.prolong(Tick(named.prolonged.raise(&caller, 0) as u32));
+        call.prolong(Tick(named.prolonged.raise(&prolonged(&caller, generation, last), 0) as u32));
         named.begun += 1;
         let name = (caller, generation, named.begun);
         named.open.insert(name.clone(), call.clone());
         Ok(OpenCall { call, named: Some((self.clone(), name)) })
     }
 
-    /// Gives a caller's calls the later last tick that these headers ask for, if they do.
+    /// Gives the later last tick that these headers ask for, if they do, to the calls that they mean. Those
+    /// have their id and generation. If they name the last tick that is replaced, those have that too, and may
+    /// be yet to come. Otherwise they are open, since a call that comes later may have been made later.
     pub fn prolong(&self, headers: &HeaderMap) -> Result<()> {
         let Some(last) = tick_in(headers, PROLONG_HEADER)? else { return Ok(()) };
         let nameless = || Error::invalid(format!("{PROLONG_HEADER}: give {CALLER_HEADER} too"));
-        let (caller, _) = caller_in(headers)?.ok_or_else(nameless)?;
+        let (caller, generation) = caller_in(headers)?.ok_or_else(nameless)?;
+        let replaced = tick_in(headers, LAST_TICK_HEADER)?;
         let mut named = lock(&self.0);
-        named.prolonged.raise(&caller, last.0.into());
-        let its = (caller.clone(), 0, 0)..=(caller, u64::MAX, u64::MAX);
-        named.open.range(its).for_each(|(_, call)| call.prolong(last));
+        if let Some(replaced) = replaced {
+            named.prolonged.raise(&prolonged(&caller, generation, replaced), last.0.into());
+        }
+        let its = (caller.clone(), generation, 0)..=(caller, generation, u64::MAX);
+        let calls = named.open.range(its).map(|(_, call)| call);
+        let is_meant = |call: &&Arc<Call>| replaced.is_none_or(|it| it == call.asked.last);
+        calls.filter(is_meant).for_each(|call| call.prolong(last));
         Ok(())
     }
 }
 
+/// Names the calls that one prolongation means.
+fn prolonged(caller: &str, generation: u64, replaced: Tick) -> Arc<str> {
+    format!("{generation} {replaced} {caller}").into()
+}
+
 impl Call {
+    pub fn first_tick(&self) -> Tick {
+        self.asked.first
+    }
+
     /// Has `start` hand a write to the client, unless the call has been given up. That cannot happen
     /// meanwhile, so the client hears of the write before it hears of any from a later call.
     pub fn start<T>(

@@ -6,6 +6,7 @@ use baton_client::{RowFailure, Tally, Terms, Write};
 
 use crate::{
     Gateway,
+    admission::GLANCE,
     api::{
         self,
         reports::{ROWS_MAX, Rows, Table},
@@ -27,7 +28,15 @@ impl Gateway {
         share: impl Sized,
     ) -> Result<api::Tally> {
         // Rows with no tick are from the moment of the call, however long they then wait.
-        let terms = self.terms_now(table.is_undated() && table.row_count() > 0).await?;
+        let dates_rows = table.is_undated() && table.row_count() > 0;
+        let mut terms = self.terms_now(dates_rows).await?;
+        // A call is let in before its first tick while the clock seems to stand still. Rows that were dated
+        // then would lose to those that the call is waiting out.
+        while dates_rows && terms.called.next() < call.first_tick() {
+            self.client()?.time().check_running()?;
+            tokio::time::sleep(GLANCE).await;
+            terms = self.terms_now(dates_rows).await?;
+        }
         // An empty table is a greeting, which any caller may make.
         if call.bearer.member.is_some() && table.row_count() > 0 {
             self.log_deed(&call.bearer, table.for_the_log()).await?;

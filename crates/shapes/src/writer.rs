@@ -19,13 +19,17 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// The tick at which all of it took effect, or why the region took none of it.
-    pub fn write(&self, revision: &Revision) -> Result<Result<Tick, Rejection>, Failure> {
+    /// The tick, from `first_tick` on, at which all of it took effect, or why the region took none of it.
+    pub fn write(
+        &self,
+        revision: &Revision,
+        first_tick: Tick,
+    ) -> Result<Result<Tick, Rejection>, Failure> {
         if let Err(why) = self.upload(revision).map_err(Failure::NoEffect)? {
             return Ok(Err(why));
         }
-        let sent = self.client.send(revision.order().clone()).map_err(Failure::NoEffect)?;
-        self.outcome(sent)
+        let sent = self.client.send_from(revision.order().clone(), first_tick);
+        self.outcome(sent.map_err(Failure::NoEffect)?)
     }
 
     /// Sends what must come before the revision's one command. Whatever happens, no shape changes.

@@ -7,7 +7,8 @@ gateway it goes through, and offers a last tick some seconds off, which it prolo
 A call that leaves a write in doubt is remembered for all of the process's connections to that
 agency's gateways. Before the next write through the same run, it is fenced: an empty call with its
 id and generation 1 must be answered. A write through any other run waits for its last tick to pass,
-if it could be undone. The calls of a program that has died are treated alike: see `intents.py`.
+if it could be undone. The calls of a program that has died are treated alike, and so are those that
+another process of this program has given up: see `intents.py`.
 """
 
 import secrets
@@ -23,6 +24,7 @@ from .intents import Intent, Intents, log
 RUN_HEADER = "baton-run"
 FIRST_TICK_HEADER = "baton-first-tick"
 LAST_TICK_HEADER = "baton-last-tick"
+PROLONG_HEADER = "baton-prolong"
 # An offer is taken up with the next ping, and both must fit in the 2 s before a change of speed.
 PROLONG_EVERY_S = 0.5
 # 20 minutes. With the default lease, no outage sets the clock back so far at a steady speed.
@@ -34,7 +36,8 @@ Greeting = Callable[[Metadata], Metadata]
 
 class Call:
     def __init__(self, headers: Metadata, last_tick: int, intent: Intent) -> None:
-        self._headers, self._last_tick, self._intent = headers, last_tick, intent
+        self._headers = (*headers, *_given(LAST_TICK_HEADER, last_tick))
+        self._first_offer, self._last_tick, self._intent = last_tick, last_tick, intent
         intent.write(last_tick)
         self._lock, self._has_ended = threading.Lock(), threading.Event()
         self.is_answered = False
@@ -44,7 +47,9 @@ class Call:
 
     @property
     def headers(self) -> Metadata:
-        return (*self._headers, *_given(LAST_TICK_HEADER, self._last_tick))
+        """Each request names the same last tick, so that a prolongation can name them all."""
+        is_prolonged = (last_tick := self._last_tick) > self._first_offer
+        return self._headers + _given(PROLONG_HEADER, last_tick if is_prolonged else 0)
 
     def keep_alive(self, ping: Greeting) -> None:
         """Prolongs it until it ends. `ping` gives no headers if it fails."""
@@ -56,7 +61,7 @@ class Call:
                 if offered > self._last_tick:
                     self._intent.write(offered)
                     self._last_tick = offered
-            answer = dict(ping((*self._headers, ("baton-prolong", str(self._last_tick)))))
+            answer = dict(ping(self.headers))
             offered = int(answer.get(LAST_TICK_HEADER, 0))
 
     def end(self) -> int:

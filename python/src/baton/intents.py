@@ -6,7 +6,10 @@ exclusive `flock` on it while it lives. Each call that may yet take effect has a
     LAST_TICK [RUN CALLER [ROWS_TICK]]
 
 Rows from `ROWS_TICK` on cannot be undone by it. The lines of a file that nobody holds are calls
-that were given up. `baton send` keeps the same files: see `crates/baton/src/intents.rs`.
+that were given up. So a process that gives a call up and lives on copies its line to such a file,
+whose name ends with a dot and its process group. Only that group heeds it, which is the program's
+workers and the commands that it runs. `baton send` keeps the same files: see
+`crates/baton/src/intents.rs`.
 
 Nothing is synced, since the kernel outlives the process. Threads share all this with no lock, which
 a fork could copy while held.
@@ -17,7 +20,7 @@ import os
 import secrets
 import sys
 import weakref
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
@@ -39,7 +42,7 @@ log = logging.getLogger("baton")
 
 @dataclass
 class Orphan:
-    """A call of a program that has died."""
+    """A call of a program that has died, or one that another process of this one has given up."""
 
     file: Path
     doubt: Doubt
@@ -49,7 +52,7 @@ class Orphan:
 
 
 class _OwnFile:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, suffix: str = "") -> None:
         self.free_lines: list[int] = []
         self.new_lines = count()
         # The last tick of each line whose call was given up.
@@ -57,7 +60,7 @@ class _OwnFile:
         self.fd: int | None = None
         # Until it is locked, another program may take it for a dead one's, and remove it.
         while self.fd is None:
-            self.name = secrets.token_hex(8)
+            self.name = secrets.token_hex(8) + suffix
             for each in (folder.parent.parent, folder.parent, folder):
                 each.mkdir(0o700, parents=True, exist_ok=True)
             with suppress(FileNotFoundError):
@@ -103,14 +106,13 @@ class Intent:
 
     def write(self, last_tick: int) -> None:
         """Call it before a gateway is given that last tick."""
-        self._last_tick, tick = last_tick, b"%d" % last_tick
-        whole = tick + self._rest
+        self._last_tick = last_tick
         try:
             if self._place is None:
                 file = self._intents.own_file()
                 self._place = (file, file.take_line())
             file, line = self._place
-            file.write(line, whole if len(whole) < LINE_BYTES else tick)
+            file.write(line, self._text())
         except OSError as error:
             self._intents.warn(error)
 
@@ -125,6 +127,11 @@ class Intent:
         if self._place:
             file, line = self._place
             file.given_up[line] = self._last_tick
+            self._intents.tell_the_group(self._text())
+
+    def _text(self) -> bytes:
+        tick = b"%d" % self._last_tick
+        return tick + self._rest if len(tick + self._rest) < LINE_BYTES else tick
 
 
 class Intents:
@@ -136,6 +143,8 @@ class Intents:
         self._own: list[_OwnFile] = []
         # A dead program's file never changes, so it is read once.
         self._dead: dict[str, list[Orphan]] = {}
+        # The files in which this process has told its group.
+        self._told: set[str] = set()
         self._has_warned = False
         _all.add(self)
 
@@ -161,7 +170,17 @@ class Intents:
                 with suppress(OSError):
                     (folder / name).unlink()
         self._dead = dead
-        return [call for calls in dead.values() for call in calls]
+        self._told.intersection_update(names)
+        heeded = (it for it in dead.keys() - self._told if Path(it).suffix in ("", _group_suffix()))
+        return [call for name in heeded for call in dead[name]]
+
+    def tell_the_group(self, line: bytes) -> None:
+        try:
+            with closing(_OwnFile(self._find_folder(), _group_suffix())) as file:
+                self._told.add(file.name)
+                file.write(0, line)
+        except OSError as error:
+            self.warn(error)
 
     def own_file(self) -> _OwnFile:
         # Threads that begin at once may each make one.
@@ -171,6 +190,7 @@ class Intents:
 
     def disown(self) -> None:
         """A fork must let go of its parent's lock, or that parent would seem alive for as long."""
+        self._told.clear()
         while self._own:
             self._own.pop().close()
 
@@ -206,6 +226,10 @@ class Intents:
         except OSError as error:
             self.warn(error)
             return []
+
+
+def _group_suffix() -> str:
+    return f".{os.getpgrp()}"
 
 
 def _parse(file: Path, words: list[str]) -> Orphan | None:

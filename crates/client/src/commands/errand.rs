@@ -98,6 +98,7 @@ impl Errand {
         !self.overtaken.is_empty()
             || !self.behind.is_empty()
             || self.given_up.is_some()
+            || self.queue.put_off_in_vain(present.due.next()).is_some()
             || self.must_give_way(present, watches)
     }
 
@@ -178,7 +179,7 @@ impl Errand {
 
     /// Whether the first commands must let the others pass, since they wait for a region where the
     /// entity is not. An entity that takes a command elsewhere is another, or has left that region, so
-    /// the order holds. If it comes back to a copy that waits, the later command's counter keeps that out.
+    /// the order holds. If it comes back to a copy that waits, see [`Queue::must_outlast`].
     pub fn must_give_way(&self, present: Present, watches: &RegionWatches) -> bool {
         let is_overdue = |valid_from: Tick| valid_from.plus(OVERDUE_TICKS) <= present.due;
         let is_in_the_way = match self.queue.head() {

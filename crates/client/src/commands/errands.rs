@@ -104,6 +104,7 @@ impl Errands {
         assert!(self.queued.insert(id, key).is_none(), "a command would be answered twice");
         let deeds = [Deed::of(&command.order), Deed::on_vehicle(&command.order)];
         let ahead = Vec::from_iter(deeds.into_iter().flatten().flat_map(|it| self.overtake(it)));
+        let passed = if key.apart.is_none() { self.waits_apart_until(key) } else { Tick(0) };
         let errand = self.errands.get_or_insert_with(key, || {
             // Searches past a stall are rationed, or an overload would add one for each command.
             let is_fresh = place.is_live()
@@ -113,10 +114,19 @@ impl Errands {
             let pursuit = Pursuit::new(place, is_fresh || matches!(key.target, Target::Region(_)));
             Errand::new(Queue::new(key.apart.is_some()), pursuit)
         });
+        errand.queue.must_outlast = errand.queue.must_outlast.max(passed);
         errand.queue.push(command, allowed);
         errand.behind.extend(ahead);
         self.agenda.stir(key, &mut errand.entry);
         self.remember(key.target, place);
+    }
+
+    /// The last tick of the waiting copies that have been parted from this queue.
+    fn waits_apart_until(&mut self, key: Key) -> Tick {
+        let Target::Entity(id) = key.target else { return Tick(0) };
+        let parted = self.errands.of_entity(id).filter(|(it, _)| it.apart.is_some());
+        let ours = parted.filter(|(it, _)| it.agency == key.agency);
+        ours.map(|(_, errand)| errand.queue.waits_until()).max().unwrap_or_default()
     }
 
     /// Ends a command with this last word, unless it has ended or has a copy outstanding.
@@ -405,6 +415,10 @@ impl Errands {
             let id = self.id_of(key, number);
             self.withdraw(id, News::Unsent(id, Error::Overtaken(region)));
         }
+        while let Some(number) = self.errands[&key].queue.put_off_in_vain(present.due.next()) {
+            let id = self.id_of(key, number);
+            self.withdraw(id, News::Unsent(id, Error::Overtaken(region)));
+        }
         let any = self.id_of(key, 0);
         let errand = self.errands.get_mut(&key).expect("it was there");
         errand.overtaken.retain(|&number| self.queued.contains_key(&CommandId { number, ..any }));
@@ -467,7 +481,10 @@ impl Errands {
             for key in self.agenda.in_line(next) {
                 let errand =
                     self.errands.get_mut(&key).expect("a queue leaves its line when it ends");
-                // The commands behind one that is not valid yet are newer.
+                if errand.queue.is_put_off(dates.list) {
+                    continue;
+                }
+                // The commands behind any other that is not valid yet are newer.
                 let is_early = errand.queue.head().is_some_and(|it| it.valid_from > dates.list);
                 if load.is_full() || (is_early && key.apart.is_none()) {
                     break;

@@ -18,6 +18,15 @@ fn beside_border(mm: i32) -> Point {
 /// The truck zigzags along the border under a stream of commands, and then drives off into the middle.
 /// The west halts just after its last release, which the middle has yet to hear of.
 fn halted_behind_a_chase(crossings: usize, uplink_ms: u64) -> (Bench, Vec<CommandId>) {
+    halted_behind(crossings, uplink_ms, |_| 1)
+}
+
+/// The same, with so many commands in each tick.
+fn halted_behind(
+    crossings: usize,
+    uplink_ms: u64,
+    commands_in: impl Fn(Tick) -> usize,
+) -> (Bench, Vec<CommandId>) {
     println!("{crossings} crossings, {uplink_ms} ms");
     let zigzag = (0..crossings).map(|n| beside_border(if n % 2 == 0 { 1_000 } else { -1_000 }));
     let route = Vec::from_iter(zigzag.chain([at(150)]));
@@ -29,7 +38,7 @@ fn halted_behind_a_chase(crossings: usize, uplink_ms: u64) -> (Bench, Vec<Comman
     };
     let mut ids = Vec::new();
     while releases(&bench) <= crossings / 2 {
-        ids.extend(bench.pester(1, 1));
+        ids.extend(bench.pester(commands_in(bench.tick()), 1));
     }
     bench.group(WEST).is_stalled = true;
     bench.group(MIDDLE).deaf_to.insert(WEST);
@@ -404,4 +413,32 @@ fn a_call_to_stop_a_wait_that_has_just_ended_is_not_taken_for_lost() {
         called += calls.len();
     }
     assert!(called > 0, "no wait was called off");
+}
+
+/// A later command's counter ends with its last tick, and so cannot keep out a copy that waits for longer.
+#[test]
+fn an_abandoned_copy_that_waits_in_a_halted_region_undoes_no_command_with_a_near_last_tick() {
+    let mut stranded = 0;
+    for (sent, is_second) in (1..60).step_by(3).flat_map(|it| [(it, false), (it, true)]) {
+        // It is the client's only command, so no earlier one has left a counter.
+        let (mut bench, ids) = halted_behind(17, 300, |tick| usize::from(tick == Tick(sent)));
+        bench.group(MIDDLE).deaf_to.clear();
+        ids.iter().for_each(|id| bench.ask(|session, _| session.abandon(*id)));
+        bench.run_ticks(25);
+        bench.uplink_ms = 0;
+        // The first parts the queue. The second may have a queue of its own.
+        for _ in 0..=u8::from(is_second) {
+            let ticks = Tick(0)..=bench.tick().plus(10);
+            bench.ask(|session, now| session.send_within(now, US, set(TRUCK), ticks)).unwrap();
+            bench.run_ticks(12);
+        }
+        stranded += usize::from(waits_in_the_west_until(&bench) > Some(bench.tick().plus(10)));
+        let back = Action::Drive { plan: Plan::Goto(at(50)), speed: 200_000 };
+        meddle(&mut bench, Order::Pinned(TRUCK, back));
+        bench.run_ticks(5);
+        bench.group(WEST).is_stalled = false;
+        bench.finish();
+        assert!(applied_for(&bench, ids[0].client).is_sorted(), "a command was overtaken");
+    }
+    assert!(stranded > 0, "no copy was left waiting");
 }

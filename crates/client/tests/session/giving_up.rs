@@ -3,7 +3,7 @@
 use baton_client::*;
 use baton_protocol::*;
 
-use crate::fake::*;
+use crate::{commands::set, fake::*};
 
 const TRUCK: EntityId = EntityId(0);
 
@@ -65,4 +65,34 @@ fn a_session_has_signed_nothing_until_a_server_may_have_its_command() {
     bench.set(ServerId(1), Conduct::Honest);
     bench.run_until(has_sent);
     assert!(bench.ask(|session, _| session.signed_until()).is_some());
+}
+
+fn send_from(bench: &mut Bench, order: Order, tick: u32) -> CommandId {
+    bench.ask(|session, now| session.send_from(now, US, order, Tick(tick))).unwrap().id
+}
+
+#[test]
+fn a_command_that_waits_for_its_first_tick_holds_up_no_other_entitys() {
+    let mut bench = Bench::new(row(1, vec![vehicle(50, 0, Plan::Stop); 2], |_| {}));
+    let late = send_from(&mut bench, set(TRUCK), 500);
+    let prompt = send_from(&mut bench, set(EntityId(1)), 0);
+    bench.run_ticks(20);
+    assert_eq!(Vec::from_iter(bench.answers().map(|it| it.id)), [prompt]);
+    bench.run_ticks(500);
+    assert!(bench.answers().any(|it| it.id == late && it.result.is_ok() && it.tick >= Tick(500)));
+}
+
+#[test]
+fn commands_that_are_given_up_before_their_first_tick_hold_up_none_and_never_apply() {
+    let close = Order::Close { region: WEST, kinds: Kinds::default() };
+    for order in [set(TRUCK), close] {
+        let mut bench = Bench::new(row(1, vec![vehicle(50, 0, Plan::Stop)], |_| {}));
+        let old = [500, 400].map(|tick| send_from(&mut bench, order.clone(), tick));
+        old.iter().for_each(|id| bench.ask(|session, _| session.abandon(*id)));
+        let later = send_from(&mut bench, order, 0);
+        bench.run_ticks(20);
+        assert_eq!(failures(&bench), old.map(|id| (id, Error::Overtaken(WEST))));
+        bench.run_ticks(600);
+        assert_eq!(Vec::from_iter(bench.answers().map(|it| it.id)), [later]);
+    }
 }

@@ -73,9 +73,31 @@ async fn a_prolongation_reaches_its_callers_open_and_delayed_calls_and_no_others
     let gateway = Gateway::new(client(), PATIENCE);
     let short = |caller| begin(&gateway, &[(CALLER_HEADER, caller), (LAST_TICK_HEADER, "10")]);
     let (open, other) = (short("a"), short("b"));
-    gateway.calls.prolong(&headers(&[(CALLER_HEADER, "a"), (PROLONG_HEADER, "20")])).unwrap();
-    let last = |call: Result<OpenCall>| lock(&call.unwrap().live).as_ref().unwrap().ticks.last.0;
+    let longer = [(CALLER_HEADER, "a"), (LAST_TICK_HEADER, "10"), (PROLONG_HEADER, "20")];
+    gateway.calls.prolong(&headers(&longer)).unwrap();
     assert_eq!([open, short("a"), other].map(last), [20, 20, 10]);
+}
+
+fn last(call: Result<OpenCall>) -> u32 {
+    lock(&call.unwrap().live).as_ref().unwrap().ticks.last.0
+}
+
+#[tokio::test]
+async fn a_prolongation_reaches_no_call_that_may_have_been_made_after_it() {
+    for replaced in [&[][..], &[(LAST_TICK_HEADER, "10")]] {
+        let gateway = Gateway::new(client(), PATIENCE);
+        let call = |generation, last| {
+            let name = [(CALLER_HEADER, "a"), (GENERATION_HEADER, generation)];
+            begin(&gateway, &[&name[..], &[(LAST_TICK_HEADER, last)]].concat())
+        };
+        let longer = headers(&[&[(CALLER_HEADER, "a"), (PROLONG_HEADER, "20")], replaced].concat());
+        let open = call("0", "10");
+        gateway.calls.prolong(&longer).unwrap();
+        assert_eq!([last(open), last(call("0", "12"))], [20, 12]);
+        let newer = call("1", "10");
+        gateway.calls.prolong(&longer).unwrap();
+        assert_eq!(last(newer), 10, "a delayed prolongation reached a later generation");
+    }
 }
 
 #[tokio::test]
