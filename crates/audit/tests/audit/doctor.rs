@@ -1,16 +1,20 @@
 //! Forges history. It holds every key, so what it changes is certified again, and only the audit's
 //! own reasoning can catch it.
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 
 use baton_audit::*;
 use baton_protocol::*;
 
 use crate::run::{Run, TICKS, events};
 
+/// The ticks that are well clear of both ends of a history.
+const INSIDE: Range<Tick> = Tick(5)..Tick(TICKS - 40);
+
 pub static HONEST: LazyLock<Run> = LazyLock::new(|| Run::play(1, 2, 2));
-/// Few histories have a rider who crosses a border.
-pub static WITH_RIDER: LazyLock<Run> = LazyLock::new(|| Run::play(5, 2, 2));
 
 /// An event, and where it is.
 #[derive(Clone, Debug)]
@@ -50,7 +54,16 @@ impl Doctor {
         Self::of(&HONEST)
     }
 
-    pub fn of(run: &'static Run) -> Self {
+    /// The first history of the same kind that has such an event, for those that few have.
+    pub fn with(wanted: impl Fn(&Event) -> bool) -> Self {
+        let has_one = |run: &Run| {
+            events(&run.entries).any(|(_, tick, event)| INSIDE.contains(&tick) && wanted(&event))
+        };
+        let run = (1..100).step_by(4).map(|seed| Run::play(seed, 2, 2)).find(has_one);
+        Self::of(Box::leak(Box::new(run.expect("no history has such an event"))))
+    }
+
+    fn of(run: &'static Run) -> Self {
         let is_read = |entry: &Entry| {
             matches!(
                 entry,
@@ -69,7 +82,7 @@ impl Doctor {
 
     /// The first such event that is well clear of both ends of the history.
     pub fn find(&self, wanted: impl Fn(&Event) -> bool) -> Spot {
-        let inside = |spot: &Spot| (Tick(5)..Tick(TICKS - 40)).contains(&spot.tick);
+        let inside = |spot: &Spot| INSIDE.contains(&spot.tick);
         self.spots().find(|spot| inside(spot) && wanted(&spot.event)).expect("no such event")
     }
 
@@ -114,11 +127,12 @@ impl Doctor {
 
     pub fn certify_again(&mut self, region: RegionId) {
         let mut parent = Hash::ZERO;
+        let run = self.run;
         for (_, block) in self.blocks(region) {
             let changes = hash_changes(&block.changes);
             let header = Header { parent, changes, ..(**block.header()).clone() };
             if header != **block.header() {
-                block.commit = Arc::new(self.run.fixture.certify(header));
+                block.commit = Arc::new(run.fixture.certify(header));
             }
             parent = block.header().hash();
         }

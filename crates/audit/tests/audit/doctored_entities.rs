@@ -182,8 +182,9 @@ fn an_entity_altered_in_transit() {
 
 #[test]
 fn a_rider_left_behind() {
-    let mut doctor = Doctor::of(&crate::doctor::WITH_RIDER);
-    let spot = doctor.find(|e| matches!(e, Event::Arrived { riders, .. } if !riders.is_empty()));
+    let has_riders = |e: &Event| matches!(e, Event::Arrived { riders, .. } if !riders.is_empty());
+    let mut doctor = Doctor::with(has_riders);
+    let spot = doctor.find(has_riders);
     let mut rider = None;
     doctor.alter(&spot, |event| {
         if let Event::Arrived { riders, .. } = event {
