@@ -8,7 +8,7 @@
 - `Crossing::owner` has three answers: the source, the destination, or unknown for want of a named region. Snapshots, counts, densities and the picture all ask it.
 - A `Picture` holds views, lists and the roll call's unheard regions. `Picture::stale` takes the reader's filter, and names the regions that are behind and the *judges* that it lacks. A judge is the destination of a release that passes the filter.
   So a route that does not fetch its judges says so, and is not wrong.
-- A wide snapshot is `Picture::notable`, and a wide watch is the difference between two of those. It remembers only what it has told.
+- A wide snapshot is `Picture::notable`, and a wide watch is the difference between two of those. It remembers only what it has told. All such watches share [one poller](bugs/G3209-wide-watch-fills-the-link.md).
 - A later trace of an entity hides a release whose owner is unknown. It spares the fetching of a verdict only if the destination's lists prove that there is one, since colluders can forge a trace.
 
 ## Options

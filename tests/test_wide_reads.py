@@ -111,3 +111,18 @@ def test_a_populous_density_is_played_on_to_a_pause(make_world):
         eventually(
             lambda it=query: whole(it) == (paused, 260_000), "the counts of the pause's tick"
         )
+
+
+def test_a_wide_watch_shows_a_region_whose_lists_do_not_fit_in_a_usual_answer(make_world, tmp_path):
+    """No list is crowded, but together they pass 1 MiB."""
+    rows = [
+        f"{100 + n},100,{kind},crew,{'5a' * 150}"
+        for n in range(250)
+        for kind in ("person", "vehicle")
+    ]
+    table = tmp_path / "base.csv"
+    table.write_text("\n".join(["x_m,y_m,kind,type,attributes", *rows]))
+    loads = [word for n in range(12) for word in ("--load", f"agency-{n}={table}")]
+    gateway = make_world("--grid", "23x23", "--agencies", 12, "--tick-hz", 2, *loads).gateway()
+    with baton.connect(gateway.address) as ours, ours.watch(types=["crew"]) as watch:
+        eventually(lambda: len(next(watch).entities) == 12 * len(rows), "the whole base")

@@ -4,6 +4,7 @@
 //! taken to lack a name only on proof, and counts and lists say their tick. So all that a liar can cost is time.
 
 mod goal;
+mod inflow;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,12 +13,13 @@ use std::{
 
 use baton_protocol::*;
 pub(crate) use goal::Goal;
+use inflow::Inflow;
 
 use crate::{
     Ticket,
     connection::Connection,
     servers::Servers,
-    tuning::{INDEX_HEDGE, INDEX_PAUSE_MIN},
+    tuning::{INDEX_HEDGE, INDEX_PAUSE_MIN, LISTS_GRACE},
     update::Updates,
 };
 
@@ -32,6 +34,8 @@ struct Job {
 struct Errand {
     regions: Vec<RegionId>,
     lookup: IndexLookup,
+    /// Its answers are whole lists, and so wait their turn in the [`Inflow`].
+    is_bulky: bool,
     /// How often each replica has been asked, and on which connection its answer is awaited.
     asked: BTreeMap<ServerId, (u32, Option<Connection>)>,
     /// The last header of a changed roster that each replica has sent.
@@ -47,6 +51,7 @@ pub(crate) struct IndexReader {
     queries: u64,
     /// Those that have kept us waiting since their last whole answer. They are asked last.
     late: BTreeSet<ServerId>,
+    inflow: Inflow,
 }
 
 impl IndexReader {
@@ -77,12 +82,15 @@ impl IndexReader {
         (query, packed): (u64, &[u8]),
         servers: &mut Servers,
     ) {
+        self.inflow.on_answer(now.steady, (query, server), packed.len());
         let taken = self.jobs.values_mut().find_map(|job| Some((job.errands.remove(&query)?, job)));
         let Some((mut errand, job)) = taken else { return };
         if errand.asked.get_mut(&server).and_then(|(_, awaited)| awaited.take()).is_some() {
             match Excerpts::unpacked(servers.world(), packed) {
                 Ok(excerpts) => {
                     let mut done = errand.take((now, server), excerpts, &mut job.goal, servers);
+                    self.inflow
+                        .on_lists(packed.len(), if errand.is_bulky { done.len() } else { 0 });
                     // A search asks for a bearer's lists while slower groups have yet to prove that they lack it.
                     done.retain(|region| job.goal.wants_lists(*region));
                     if !done.is_empty() {
@@ -110,19 +118,28 @@ impl IndexReader {
         servers: &mut Servers,
         updates: &mut Updates,
     ) -> Moment {
-        let is_over =
-            |_: &Ticket, job: &mut Job| job.errands.is_empty() || now.steady >= job.deadline;
+        self.inflow.step(now.steady);
+        let is_over = |_: &Ticket, job: &mut Job| {
+            // Whole lists that are on their way would only have to be sent again.
+            if now.steady >= job.deadline {
+                job.errands.retain(|_, it| it.is_bulky && it.is_awaited());
+            }
+            job.errands.is_empty() || now.steady >= job.deadline + LISTS_GRACE
+        };
         while let Some((ticket, job)) = { self.jobs.extract_if(.., is_over).next() } {
             updates.push(now, job.goal.end(servers.world(), ticket));
         }
-        let mut wake = Moment::NEVER;
+        let (mut wake, mut is_waiting) = (Moment::NEVER, false);
         for Job { deadline, errands, .. } in self.jobs.values_mut() {
-            wake = wake.min(*deadline);
+            wake =
+                wake.min(if now.steady < *deadline { *deadline } else { *deadline + LISTS_GRACE });
             for (query, errand) in errands {
                 if now.steady >= errand.again {
                     servers.want_group(now, errand.regions[0]);
-                    if is_introduced {
-                        errand.ask_next(now, *query, &mut self.late, servers);
+                    if errand.is_bulky && !self.inflow.has_room() {
+                        is_waiting = true;
+                    } else if is_introduced {
+                        errand.ask_next((now, *query), (&mut self.late, &mut self.inflow), servers);
                     }
                 }
                 // If none could be asked, it will take an answer or a new link.
@@ -131,21 +148,25 @@ impl IndexReader {
                 }
             }
         }
-        wake
+        if is_waiting { wake.min(self.inflow.next_overdue()) } else { wake }
     }
 }
 
 impl Errand {
     fn new(regions: Vec<RegionId>, goal: &Goal) -> Self {
         let (lookup, (asked, witnessed, again)) = (goal.lookup(regions[0]), Default::default());
-        Self { regions, lookup, asked, witnessed, again, pause: INDEX_PAUSE_MIN }
+        let is_bulky = goal.needs_whole_lists(regions[0]);
+        Self { regions, lookup, is_bulky, asked, witnessed, again, pause: INDEX_PAUSE_MIN }
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.asked.values().any(|(_, awaited)| awaited.is_some())
     }
 
     fn ask_next(
         &mut self,
-        now: Now,
-        query: u64,
-        late: &mut BTreeSet<ServerId>,
+        (now, query): (Now, u64),
+        (late, inflow): (&mut BTreeSet<ServerId>, &mut Inflow),
         servers: &mut Servers,
     ) {
         let history = |server: &ServerId| self.asked.get(server).copied().unwrap_or_default();
@@ -159,7 +180,10 @@ impl Errand {
         let request =
             Request::Index { query, regions: self.regions.clone(), lookup: self.lookup.clone() };
         self.asked.insert(server, (history(&server).0 + 1, servers.send(server, &request)));
-        self.again = now.steady + INDEX_HEDGE;
+        self.again = match self.is_bulky {
+            true => inflow.on_asked(now.steady, (query, server), self.regions.len()),
+            false => now.steady + inflow.hedge(),
+        };
     }
 
     /// Leaked keys can certify anything for a changed roster, so an honest replica must send its header. After

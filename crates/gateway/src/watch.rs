@@ -8,6 +8,7 @@ mod cursor;
 mod edges;
 mod pace;
 mod playback;
+mod poller;
 mod run;
 mod table;
 mod updates;
@@ -24,6 +25,7 @@ pub use beat::Timekeeper;
 pub use cursor::Cursors;
 use futures_util::stream::BoxStream;
 use playback::Playback;
+use poller::Pollers;
 use run::{End, Run};
 use tokio::{
     sync::OwnedSemaphorePermit,
@@ -61,6 +63,7 @@ pub struct Watches {
     /// How long a snapshot waits for regions to load.
     timeout: Duration,
     narrow_max: usize,
+    pollers: Pollers,
     regions: Permits,
     entities: Budget,
     headroom: Headroom,
@@ -86,6 +89,7 @@ impl Watches {
     pub fn wide_beyond(narrow_max: usize, mirror: Arc<Mirror>, timeout: Duration) -> Arc<Self> {
         Arc::new(Self {
             narrow_max,
+            pollers: Pollers::default(),
             regions: Permits::new(ALL_REGIONS_MAX, "regions of watches"),
             entities: Budget::new(ENTITIES_MAX, "all watches"),
             headroom: Headroom::default(),

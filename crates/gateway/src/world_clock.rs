@@ -17,6 +17,11 @@ impl Beat {
     pub fn is_due(&self, tick: Tick) -> bool {
         self.time.until(&self.schedule, tick).is_zero()
     }
+
+    /// Whether the clock has stopped short of a tick that was once due at that time, as it does after an outage.
+    pub fn has_stopped_short_of(&self, (tick, due_us): (Tick, i64)) -> bool {
+        self.schedule.due_us(tick) > due_us && self.time.tick < tick
+    }
 }
 
 pub trait WorldClock: Send + Sync {

@@ -25,7 +25,8 @@ use crate::*;
 
 /// The most names in one [`IndexLookup`].
 pub const LOOKUP_NAMES_MAX: usize = 16;
-/// The most that the parts in one answer take in Borsh. A server leaves out any that would pass this.
+/// The most that the parts in one answer take in Borsh. A server leaves out any that would pass this, but for
+/// [the first](Excerpts::bytes_max).
 pub const EXCERPT_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

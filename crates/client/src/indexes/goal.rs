@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::*;
 
-use crate::{Narrowed, News, RegionCounts, RegionLists, Ticket};
+use crate::{Narrowed, News, RegionCounts, RegionLists, Ticket, tuning::LISTS_KNOWN_TICKS};
 
 pub(crate) enum Goal {
     Counts(Tick, RegionCounts),
@@ -43,6 +43,12 @@ impl Goal {
     pub(super) fn known(&self, region: RegionId) -> Option<&TickLists> {
         let Self::Lists { known, .. } = self else { return None };
         known.regions.get(&region).map(Arc::as_ref)
+    }
+
+    /// Whether a reader of lists has none of the region's from which a server could still give the changes.
+    pub(super) fn needs_whole_lists(&self, region: RegionId) -> bool {
+        matches!(self, Self::Lists { tick, .. }
+            if self.known(region).is_none_or(|it| tick.since(it.tick) > LISTS_KNOWN_TICKS))
     }
 
     /// Whether the region has proven that its lists have any bearer of the names, and has yet to give them.

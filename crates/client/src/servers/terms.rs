@@ -130,7 +130,7 @@ pub(super) fn claims(response: &Response, world: &World) -> impl Iterator<Item =
         | Response::Checkpoint { .. }
         | Response::Run { .. }
         | Response::Chunk(_) => one(Question::Download, 2 * CHUNK_BYTES_MAX),
-        Response::Index { .. } => one(Question::Index, 2 * EXCERPT_BYTES_MAX),
+        Response::Index { .. } => one(Question::Index, 2 * Excerpts::bytes_max(world)),
         Response::Located { .. } => one(Question::Locate, MIB),
         Response::Time { .. } => one(Question::Time, MIB),
         Response::Reach { .. } => one(Question::Reach, (16 << 10) + 32 * regions),

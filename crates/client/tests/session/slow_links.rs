@@ -1,4 +1,4 @@
-//! Checkpoints that take long on the client's link.
+//! Checkpoints and lists that take long on the client's link.
 
 use std::time::Duration;
 
@@ -29,4 +29,42 @@ fn gets_a_slow_checkpoint(keep_ticks: u32) -> bool {
 #[test]
 fn a_checkpoint_that_is_still_kept_is_fetched_though_newer_ones_are_made_meanwhile() {
     assert!(gets_a_slow_checkpoint(400));
+}
+
+/// How long one who asks over and over, as a wide watch does, takes to have 5 MB of lists that are all of one tick.
+fn seconds_to_have_all_lists(bytes_per_ms: u64, silent: Option<ServerId>) -> u32 {
+    let noise = testing::noise(256 * 100 * 200);
+    let mut attributes = noise.chunks(200);
+    let populate = |_, bounds: Rect| {
+        let plane = Entity::still(Kind::Aircraft, AgencyId(0), bounds.min);
+        let plane = |bytes: &[u8]| Entity { attributes: bytes.into(), ..plane.clone() };
+        attributes.by_ref().take(100).map(plane).collect()
+    };
+    let mut bench = Bench::new(testing::Fixture::with(16, 16, 1, populate, |_| {}));
+    bench.excerpt_bytes_per_ms = bytes_per_ms;
+    silent.into_iter().for_each(|server| bench.set(server, Conduct::Puppet));
+    let regions = Vec::from_iter(bench.fixture.world.region_ids());
+    let (mut known, patience) =
+        (RegionLists::none_of(ClassChoice::all()), Duration::from_millis(500));
+    while bench.tick() < Tick(400) {
+        bench.run_ticks(4);
+        let tick = bench.tick().minus(1);
+        let ticket = bench.ask(|it, now| it.lists(now, &regions, tick, known, patience)).unwrap();
+        let News::Lists(_, lists) = bench.wait_for(ticket) else { panic!("no lists") };
+        known = lists.clone();
+        if known.regions.values().filter(|it| it.tick == tick).count() == regions.len() {
+            assert!(
+                known.regions.values().all(|it| it.lists.members(&known.classes).count() == 100)
+            );
+            break;
+        }
+    }
+    bench.tick().0 / 20
+}
+
+#[test]
+fn lists_that_take_seconds_on_the_link_are_all_had_in_the_end_and_kept_current() {
+    for (bytes_per_ms, silent) in [(1_500, None), (4_000, Some(ServerId(0)))] {
+        assert!(seconds_to_have_all_lists(bytes_per_ms, silent) < 20, "{bytes_per_ms}, {silent:?}");
+    }
 }

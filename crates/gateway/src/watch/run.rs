@@ -158,7 +158,7 @@ impl<'a> Run<'a> {
         told: Tick,
         is_stale: bool,
     ) -> Result<ControlFlow<Tick, Tick>, End> {
-        let (Watch { filter, every_ticks, .. }, (last, due_us)) = (&*self.watch, self.last);
+        let (Watch { filter, every_ticks, .. }, (last, _)) = (&*self.watch, self.last);
         let (update, stride) = (told.plus(*every_ticks), last.plus(STRIDE_TICKS));
         let towards = |tick: Tick| match tick <= stride {
             true => ControlFlow::Break(tick),
@@ -168,8 +168,7 @@ impl<'a> Run<'a> {
         loop {
             let beat = self.beats.borrow_and_update().clone();
             let has_news = self.vigil.keep(&self.time.roll_call, &filter.regions, beat.time);
-            // The clock has stopped short of our tick, as it does after an outage.
-            if beat.schedule.due_us(last) > due_us && beat.time.tick < last {
+            if beat.has_stopped_short_of(self.last) {
                 return Err(End::Broken);
             } else if beat.is_due(update.min(stride)) {
                 return Ok(towards(update));

@@ -1,19 +1,18 @@
 //! A watch of more regions than the mirror could follow, for entities that the regions' indexes list.
 //!
-//! A few times a second it asks one replica of each chain how the lists of its classes have changed. It follows only
-//! a region in which one of those is crowded, or whose verdict is in doubt. Servers keep no old lists, so it leaves
-//! out the ticks in between.
+//! A few times a second it takes a picture of the [poller's](super::poller) lists, and tells its reader how that differs
+//! from the last. It follows only a region in which one of those is crowded, or whose verdict is in doubt. Servers keep no
+//! old lists, so it leaves out the ticks in between.
 
-use std::{collections::BTreeSet, mem};
+use std::collections::BTreeSet;
 
 use baton_client::{Present, RegionLists};
 use baton_protocol::{RegionId, Tick};
-use futures_util::{FutureExt, future::BoxFuture};
 use tokio::sync::watch;
 
 use super::{
-    REGIONS_MAX, Watch, beat::Timekeeper, run::End, updates::Updates, vigil::Vigil,
-    wide_table::WideTable,
+    REGIONS_MAX, Watch, beat::Timekeeper, poller::SharedPoller, run::End, updates::Updates,
+    vigil::Vigil, wide_table::WideTable,
 };
 use crate::{
     error::Code,
@@ -22,7 +21,8 @@ use crate::{
     world_clock::Beat,
 };
 
-/// Each asking costs about 250 bytes a region, even if nothing has changed.
+/// Each asking costs about 250 bytes a region, even if nothing has changed. All watches look at its multiples, so that
+/// they share those.
 const EVERY_TICKS_MIN: u32 = 4;
 /// While the clock stands, so many regions that prove nothing are read whole. One that was restored from a
 /// checkpoint of its last block has no index until its next.
@@ -36,11 +36,7 @@ pub struct WideRun<'a> {
     vigil: Vigil,
     /// The filter's, and their neighbours, whose lists mostly say who owns what is crossing into them.
     regions: BTreeSet<RegionId>,
-    lists: RegionLists,
-    /// The regions that have kept the others waiting. None is waited for again until it has answered in time.
-    late: BTreeSet<RegionId>,
-    /// The tick for which those have been asked, and their answers.
-    asking_late: Option<(Tick, BoxFuture<'static, RegionLists>)>,
+    poller: SharedPoller,
     /// The tick of the last look, and when it was due by the schedule of that moment.
     last: (Tick, i64),
 }
@@ -53,22 +49,11 @@ impl<'a> WideRun<'a> {
     ) -> Self {
         let beats = time.subscribe();
         let last = (now.tick, beats.borrow().schedule.due_us(now.tick));
-        let (lists, vigil) =
-            (RegionLists::none_of(watch.filter.classes()), Vigil::new(now.unheard));
+        let (poller, vigil) =
+            (watch.all.pollers.of(watch.filter.classes()), Vigil::new(now.unheard));
         let (world, own) = (watch.all.mirror.world(), &watch.filter.regions);
         let regions = own.iter().flat_map(|it| world.neighbours(*it)).chain(own).copied().collect();
-        Self {
-            regions,
-            watch,
-            time,
-            updates,
-            beats,
-            vigil,
-            lists,
-            late: BTreeSet::new(),
-            asking_late: None,
-            last,
-        }
+        Self { watch, time, updates, beats, vigil, regions, poller, last }
     }
 
     pub async fn follow(mut self) -> Result<(), End> {
@@ -76,8 +61,8 @@ impl<'a> WideRun<'a> {
         let mut table = WideTable::new(self.watch.filter.clone(), tick_hz);
         let (mut tick, mut told) = (self.last.0, None);
         loop {
-            self.ask(tick, told.is_none()).await;
             let picture = self.picture(tick).await?;
+            tick = picture.tick();
             let stale = picture.stale(&self.watch.filter);
             if told.as_ref().is_none_or(|(at, was)| (*at, was) != (tick, &stale)) {
                 let news;
@@ -93,40 +78,14 @@ impl<'a> WideRun<'a> {
         }
     }
 
-    /// Brings the lists up to the tick, as far as their regions keep up.
-    async fn ask(&mut self, tick: Tick, is_first: bool) {
-        let Watch { all, filter, .. } = &*self.watch;
-        let source = all.mirror.source();
-        if let Some((asked, answer)) = &mut self.asking_late
-            && let Some(RegionLists { regions, .. }) = answer.now_or_never()
-        {
-            for (region, lists) in regions {
-                if lists.tick == *asked {
-                    self.late.remove(&region);
-                }
-                self.lists.regions.insert(region, lists);
-            }
-            self.asking_late = None;
-        }
-        if self.asking_late.is_none() && !self.late.is_empty() {
-            let (late, mut known) = (Vec::from_iter(self.late.iter().copied()), self.lists.clone());
-            known.regions.retain(|region, _| self.late.contains(region));
-            self.asking_late = Some((tick, source.lists(&late, tick, known, PATIENCE)));
-        }
-        let prompt =
-            Vec::from_iter(self.regions.iter().copied().filter(|it| !self.late.contains(it)));
-        let known = mem::replace(&mut self.lists, RegionLists::none_of(filter.classes()));
-        // A new gateway has yet to reach its servers.
-        let patience = if is_first { 3 * PATIENCE } else { PATIENCE };
-        self.lists = source.lists(&prompt, tick, known, patience).await;
-        let is_late =
-            |region: &RegionId| self.lists.regions.get(region).is_none_or(|it| it.tick < tick);
-        self.late.extend(prompt.into_iter().filter(is_late));
-    }
-
+    /// Of that tick, or of a later one.
     async fn picture(&mut self, tick: Tick) -> Result<Picture, End> {
-        let (Watch { all, filter, .. }, beat) = (&*self.watch, self.beats.borrow().clone());
-        let RegionLists { classes, regions } = &self.lists;
+        let (Watch { all, filter, .. }, mut poller) = (&*self.watch, self.poller.lock().await);
+        let beat = self.beats.borrow().clone();
+        let (tick, lists) =
+            poller.lists(&**all.mirror.source(), &self.regions, (tick, &beat)).await;
+        drop(poller);
+        let RegionLists { classes, regions } = &lists;
         let is_crowded =
             |it: &RegionId| regions.get(it).is_some_and(|it| it.lists.is_crowded_for(classes));
         let mut whole = Vec::from_iter(filter.regions.iter().copied().filter(is_crowded));
@@ -137,32 +96,32 @@ impl<'a> WideRun<'a> {
                 whole.len()
             ))));
         }
-        let unproven = filter.regions.iter().filter(|it| !self.lists.regions.contains_key(it));
+        let unproven = filter.regions.iter().filter(|it| !regions.contains_key(it));
         if !beat.time.phase.is_running() && unproven.clone().count() <= UNPROVEN_REGIONS_MAX {
             whole.extend(unproven);
         }
         let now = Present { tick, unheard: self.vigil.unheard.clone() };
         let patience = Patience { schedule: &beat.schedule, load_time: PATIENCE };
         let picture = Picture::latest(&all.mirror, &whole, &now, patience).await;
-        let picture = picture.listing(&all.mirror, self.lists.clone()).await;
+        let picture = picture.listing(&all.mirror, lists).await;
         self.last = (tick, beat.schedule.due_us(tick));
         Ok(picture.judged(&all.mirror, filter, patience).await)
     }
 
     /// The tick of the next look. While the clock stands, that is the same again if there is cause to look.
     async fn await_next(&mut self, is_stale: bool) -> Result<Tick, End> {
-        let (Watch { filter, every_ticks, .. }, (last, due_us)) = (&*self.watch, self.last);
+        let (Watch { filter, every_ticks, .. }, (last, _)) = (&*self.watch, self.last);
         let mut has_waited = false;
         loop {
-            let Beat { time, schedule } = self.beats.borrow_and_update().clone();
+            let beat @ Beat { time, .. } = self.beats.borrow_and_update().clone();
             let has_news = self.vigil.keep(&self.time.roll_call, &filter.regions, time);
-            // The clock has stopped short of our tick, as it does after an outage.
-            if schedule.due_us(last) > due_us && time.tick < last {
+            if beat.has_stopped_short_of(self.last) {
                 return Err(End::Broken);
             } else if time.phase.is_running() {
                 // The tick that has just fallen due is yet to be committed.
-                if time.tick > last.plus(EVERY_TICKS_MIN.max(*every_ticks)) {
-                    return Ok(time.tick.minus(1));
+                let next = Tick(time.tick.minus(1).0 / EVERY_TICKS_MIN * EVERY_TICKS_MIN);
+                if next >= last.plus(EVERY_TICKS_MIN.max(*every_ticks)) {
+                    return Ok(next);
                 }
             } else if time.tick > last || has_news || (is_stale && has_waited) {
                 return Ok(time.tick.max(last));

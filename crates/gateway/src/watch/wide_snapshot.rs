@@ -25,7 +25,7 @@ pub fn suits(mirror: &Mirror, filter: &Filter) -> bool {
 }
 
 /// What passes the filter at a tick that has just come, in order of region and id. `None` if the regions must be read
-/// whole: none has lists yet, too many are crowded, or two entities share an id.
+/// whole: too many are crowded or gave no lists in time, or two entities share an id.
 pub async fn take(
     mirror: &Mirror,
     filter: &Filter,
@@ -35,15 +35,14 @@ pub async fn take(
     let source = mirror.source();
     let ask = async |regions: &[RegionId], known| {
         let mut lists = source.lists(regions, tick, known, LISTS_PATIENCE).await;
-        let has_any = !lists.regions.is_empty();
-        lists.regions.retain(|_, it| it.tick == tick);
-        (lists, has_any)
+        let behind = lists.regions.extract_if(.., |_, it| it.tick < tick).map(|(region, _)| region);
+        let behind = Vec::from_iter(behind);
+        (lists, behind)
     };
-    let (mut lists, has_any) = ask(&filter.regions, RegionLists::none_of(filter.classes())).await;
-    let late = filter.regions.iter().copied().filter(|it| !lists.regions.contains_key(it));
-    let late = Vec::from_iter(late);
-    if late.len() > REGIONS_MAX && has_any {
-        return Err(Error::TimedOut(late).into());
+    let (mut lists, behind) = ask(&filter.regions, RegionLists::none_of(filter.classes())).await;
+    // To load the whole world would not bring those any further.
+    if behind.len() > REGIONS_MAX {
+        return Err(Error::TimedOut(behind).into());
     }
     let mut picture = Picture::new(tick, tick, []).listing(mirror, lists.clone()).await;
     let whole =

@@ -19,7 +19,14 @@ impl Excerpts {
     }
 
     pub fn unpacked(world: &World, packed: &[u8]) -> Unpacked<Self> {
-        unpack(world, &mut Memory::default(), packed, 2 * EXCERPT_BYTES_MAX).0
+        unpack(world, &mut Memory::default(), packed, 2 * Self::bytes_max(world)).0
+    }
+
+    /// The most that an answer's only part may take in Borsh. It is enough for a region whose lists are all full, as far
+    /// as a server's queue for a client goes.
+    pub fn bytes_max(world: &World) -> usize {
+        let lists = world.edition().agencies().len() * Kind::ALL.len();
+        (EXCERPT_BYTES_MAX + lists * LIST_BYTES_MAX).min(12 << 20)
     }
 }
 

@@ -3,7 +3,14 @@
 //!
 //! `WATCH_SEEDS=100..500 cargo test -p baton-gateway --lib watchers_have` tries others.
 
-use std::{ops::Range, sync::Mutex, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use baton_client::{ClockError, Error, Present, RegionLists, Time};
 use futures_util::{
@@ -33,6 +40,8 @@ pub struct Outside {
     /// By region, the times in which it is not heard.
     stalls: Arc<Vec<Vec<Range<u64>>>>,
     dice: Mutex<Dice>,
+    /// How many regions' lists have been given.
+    pub lists_given: AtomicUsize,
 }
 
 impl Outside {
@@ -54,7 +63,14 @@ impl Outside {
         });
         let span = Span { from_us: 0, speed: Speed::REAL, last: Tick(TICKS) };
         let schedule = Schedule::of_playback(20, Tick(0), span).into();
-        Arc::new(Self { history: history.clone(), blocks, schedule, stalls, dice: dice.into() })
+        Arc::new(Self {
+            history: history.clone(),
+            blocks,
+            schedule,
+            stalls,
+            dice: dice.into(),
+            lists_given: 0.into(),
+        })
     }
 
     fn roll(&self, range: Range<u64>) -> u64 {
@@ -119,6 +135,7 @@ impl Source for Outside {
             if newest > known.regions.get(region).map_or(Tick(0), |it| it.tick) {
                 let lists = &self.history.lists[region.index()][newest.0 as usize - 1];
                 known.regions.insert(*region, lists.clone());
+                self.lists_given.fetch_add(1, Relaxed);
             }
         }
         sleep(wait).map(|()| known).boxed()

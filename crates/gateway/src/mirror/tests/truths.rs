@@ -3,7 +3,7 @@
 //! Trucks cross borders, are retagged and are retired, while the network splits, regions stall and the clock stops.
 //! `WATCH_SEEDS=100..500 cargo test -p baton-gateway --lib truths` tries other seeds.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures_util::{StreamExt, future::join_all};
 use tokio::time::{sleep, timeout};
@@ -189,11 +189,11 @@ impl Exercise {
         }
     }
 
-    async fn watch_all(&self, narrow_max: usize) -> Vec<u32> {
+    async fn watch_all(&self, readers: u64, narrow_max: usize) -> Vec<u32> {
         let time = Timekeeper::new(self.outside.clone(), TIMEOUT);
         tokio::spawn(time.clone().keep_time());
         let watches = Watches::wide_beyond(narrow_max, self.mirror.clone(), TIMEOUT);
-        join_all((0..READERS).map(|number| self.watch(&watches, &time, number))).await
+        join_all((0..readers).map(|number| self.watch(&watches, &time, number))).await
     }
 }
 
@@ -212,12 +212,23 @@ fn in_each_exercise(read: impl AsyncFn(&Exercise) -> Vec<u32>) {
 
 #[test]
 fn a_watch_is_true_or_names_what_it_lacks() {
-    in_each_exercise(async |it| it.watch_all(usize::MAX).await);
+    in_each_exercise(async |it| it.watch_all(READERS, usize::MAX).await);
 }
 
 #[test]
 fn a_wide_watch_is_true_or_names_what_it_lacks() {
-    in_each_exercise(async |it| it.watch_all(0).await);
+    in_each_exercise(async |it| it.watch_all(READERS, 0).await);
+}
+
+#[test]
+fn many_wide_watches_have_each_regions_lists_sent_once_for_all() {
+    let given = in_made_up_time(async {
+        let exercise = Exercise::new(0);
+        timeout(Duration::from_secs(90), exercise.watch_all(40, 0)).await.unwrap();
+        exercise.outside.lists_given.load(Relaxed)
+    });
+    let every_other_tick = usize::from(REGIONS) * TICKS as usize / 2;
+    assert!(given < every_other_tick, "{given} lists were sent");
 }
 
 #[test]

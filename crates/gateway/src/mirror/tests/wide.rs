@@ -3,7 +3,10 @@
 use baton_client::RegionLists;
 
 use super::{simulation::*, *};
-use crate::{mirror::lists::Lists, watch::WideTable};
+use crate::{
+    mirror::{Mirror, lists::Lists},
+    watch::{WideTable, wide_snapshot},
+};
 
 fn of_lists(world: &World, tick: Tick, lists: RegionLists) -> Picture {
     Picture::new(tick, tick, []).with_lists(Lists::new(world, lists))
@@ -159,4 +162,15 @@ fn a_forgery_with_more_hops_hides_no_live_entity() {
     let mut row = Row::new();
     assert_eq!(row.at(4, None, &[(0, 0, LIVE), (5, 9, LIVE)]), (vec![5], 0, vec![0]));
     assert_eq!(row.at(8, None, &[(0, 0, LIVE)]), (vec![0], 0, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wide_snapshot_does_not_wait_for_a_neighbour_that_nothing_is_entering() {
+    let parked = |_, bounds: Rect| vec![Entity::still(Kind::Aircraft, AgencyId(0), bounds.min)];
+    let history = play_in(Fixture::with(2, 1, 1, parked, |_| {}), &mut Dice::seed_from_u64(0));
+    let mut filter = Filter::all(&history.fixture.world);
+    filter.regions.truncate(1);
+    let source = Playback::new(&Arc::new(history), |region, _| u64::from(region.0) << 30);
+    let all = wide_snapshot::take(&Mirror::new(source), &filter, Tick(10), TIMEOUT).await;
+    assert_eq!(all.unwrap().unwrap().len(), 1);
 }

@@ -118,8 +118,12 @@ impl ClientService {
             }
             Request::Index { query, regions, lookup } => {
                 let is_short = lookup.is_short(&services.world);
-                let (excerpts, bytes) =
-                    excerpts(crews, if is_short { &regions } else { &[] }, &lookup);
+                let (excerpts, bytes) = excerpts(
+                    crews,
+                    if is_short { &regions } else { &[] },
+                    &lookup,
+                    &services.world,
+                );
                 let packed = excerpts.packed(&services.world);
                 (Response::Index { query, packed }, 2 * excerpts.0.len() + bytes / 256)
             }
@@ -205,15 +209,22 @@ fn find_checkpoint(
     }
 }
 
-/// As many as are at hand and fit in one answer, and the bytes of all that were looked at.
-fn excerpts(crews: &Crews, regions: &[RegionId], lookup: &IndexLookup) -> (Excerpts, usize) {
+/// As many as are at hand and fit in one answer, and the bytes of all that were looked at. The first may be larger,
+/// or else its region could never be read.
+fn excerpts(
+    crews: &Crews,
+    regions: &[RegionId],
+    lookup: &IndexLookup,
+    world: &World,
+) -> (Excerpts, usize) {
     let replicas = regions.iter().take(SIBLINGS_MAX).filter_map(|it| crews.serving(*it).ok());
-    let (mut excerpts, mut room, mut seen) = (Excerpts::default(), EXCERPT_BYTES_MAX, 0);
+    let (mut excerpts, mut taken, mut seen) = (Excerpts::default(), 0, 0);
     for excerpt in replicas.filter_map(|replica| replica.excerpt(lookup)) {
         let bytes = encoded_len(&excerpt.part);
         seen += bytes;
-        if let Some(left) = room.checked_sub(bytes) {
-            room = left;
+        if taken + bytes <= if taken == 0 { Excerpts::bytes_max(world) } else { EXCERPT_BYTES_MAX }
+        {
+            taken += bytes;
             excerpts.0.push(excerpt);
         }
     }
