@@ -18,7 +18,7 @@ Only replicas fetch them, by height. A checkpoint's proof, a slice's or a closin
 | It says so, and also if f+1 seats do. It proposes, prevotes and times its rounds only once 2f+1 do. | Then all honest seats will. One that voted alone would have spent its vote in the round that the leader needs at the resume. |
 | Nobody is blamed for a round that fails. | The leader may be the server that is off, or has the new disk. |
 | No seat has a reason once a tick is near, and a block that is not wanted is then refused. Validity never depends on the clock. | At most one such height follows a resume, and a lock on one is still decided. |
-| Every such block names the leader again. | A liar's requests depose nobody, unless [its rounds fail until the resume](bugs/L2142-a-liars-rejoins-in-a-pause-move-the-lead.md). |
+| Every such block names the leader again. | A liar's requests depose nobody, even if [its rounds fail until the resume](bugs/L2142-a-liars-rejoins-in-a-pause-move-the-lead.md). |
 | A block is refused if it leaves out what the last one left out too: a due adoption, or any region's oldest request. That is passed on. | A liar that leads delays a rejoin or [a change of seats](bugs/C3004-a-leader-blocked-its-replacement.md) by one block and one round. |
 | One token bucket [paces](#the-pace) the chain's blocks, whoever asked and whatever they hold. | History is trimmed by ticks, so a liar must not fill the disk. It gets about 1,400 blocks a day. |
 | A server that rejoins asks until it has, and not only until its nonce is in. | That brings the block which must follow the nonce, with no rule of its own. |

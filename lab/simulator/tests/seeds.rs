@@ -600,11 +600,9 @@ fn a_pause_costs_no_honest_leader_its_lead() {
     seek("G305", &[10_503_120_789], "calm region");
 }
 
-/// Three takes in four show it.
 #[test]
-#[should_panic(expected = "known issue L2142")]
 fn a_liars_requests_to_rejoin_in_a_pause_depose_no_honest_leader() {
-    rule_out("known issue L2142", &[1_000_000_010_970_001_640], "was deposed");
+    rule_out("L2142", &[1_000_000_010_970_001_640], "was deposed");
 }
 
 #[test]

@@ -7,13 +7,14 @@
 //! - **I2.** It proposes, prevotes and times its rounds only once 2f+1 say so. Then all honest ones will. A
 //!   seat that voted alone would have spent its vote in the round that the leader needs at the resume.
 //! - **I3.** Once a tick is near, it refuses a new one that is not wanted. One with a polka is always decided.
-//! - **I4.** A block names the leader again, whoever proposes it, so a liar's requests depose nobody.
+//! - **I4.** A block names the leader again, whoever proposes it, so a liar's requests depose nobody. So does
+//!   the block with ticks that ends a height whose first round was spent in the pause.
 //! - **I5.** A replica refuses a block that leaves out what the last one left out too: an adoption that was due, or
 //!   any region's oldest request. It passes that on, so that the next honest proposer has it.
 
 use std::collections::BTreeMap;
 
-use baton_protocol::{Header, Height, Moment, Seat};
+use baton_protocol::{Header, Height, Moment, Round, Seat};
 
 use super::{Consensus, pace::Pace};
 use crate::{
@@ -33,6 +34,8 @@ pub(super) struct Idling {
     pub wanted: Option<Moment>,
     pub agreed: Option<Moment>,
     next_word: Moment,
+    /// Whether we have prevoted at this height while no tick was near, which leaves the leader no round 0.
+    pub has_spent_a_round: bool,
     pace: Pace,
     /// Whether the last block had no ticks, and left out an adoption that was due.
     is_adoption_overdue: bool,
@@ -40,7 +43,7 @@ pub(super) struct Idling {
 
 impl Idling {
     pub fn end_height(&mut self, turn: &Turn, patch: &Patch, header: &Header) {
-        (self.wanted, self.agreed, self.next_word) = Default::default();
+        (self.wanted, self.agreed, self.next_word, self.has_spent_a_round) = Default::default();
         self.is_adoption_overdue =
             !header.has_ticks() && patch.adoption_time().is_some_and(|due| due <= turn.now);
         match header.has_ticks() {
@@ -110,14 +113,14 @@ impl Consensus {
     }
 
     /// I2. Nobody is blamed, since a leader may be switched off in a pause.
-    pub(super) fn time_idle_round(&self, turn: &mut Turn, patch: &Patch, voter: &mut Voter) {
-        let Some(agreed) = self.idling.agreed else { return };
-        let wait = grown(2 * turn.timeouts.retry(), voter.round().next().0, PROPOSAL_GROWTH);
-        if voter.awaits_proposal()
-            && patch.is_idle(turn)
-            && turn.timer.wait_until(agreed.max(voter.round_began()) + wait)
+    pub(super) fn time_idle_round(&mut self, turn: &mut Turn, patch: &Patch, voter: &mut Voter) {
+        let Some(agreed) = self.idling.agreed.filter(|_| patch.is_idle(turn)) else { return };
+        let timed_as = self.vote_set.proposal_timed_as(turn.me, voter.round());
+        let wait = grown(2 * turn.timeouts.retry(), timed_as.next().0, PROPOSAL_GROWTH);
+        if voter.awaits_proposal() && turn.timer.wait_until(agreed.max(voter.round_began()) + wait)
         {
             voter.give_up_on_proposal(turn, &self.vote_set);
         }
+        self.idling.has_spent_a_round |= !voter.awaits_proposal() || voter.round() > Round(0);
     }
 }

@@ -55,6 +55,8 @@ pub(crate) struct Arrival {
 pub(crate) struct EndedHeight {
     pub height: Height,
     pub has_checked_a_block: bool,
+    /// Whether the group had agreed to make a block without ticks. Its rounds may then have failed in a pause.
+    pub was_idle: bool,
     pub attendance: Vec<Attendance>,
 }
 
@@ -132,6 +134,7 @@ impl Pacemaker {
         }
         self.wait.begin_height(turn.now);
         self.watch.tenure.attendance = ended.attendance;
+        self.watch.tenure.was_idle = ended.was_idle;
         self.watch.on_commit(turn, ended.height, commit)
     }
 

@@ -54,6 +54,8 @@ pub(super) struct Tenure {
     predecessors: Predecessors,
     /// How each seat has voted lately.
     pub attendance: Vec<Attendance>,
+    /// See [`EndedHeight::was_idle`](super::EndedHeight::was_idle).
+    pub was_idle: bool,
     /// The seats whose last term had a failed round.
     failed: BTreeSet<Seat>,
     /// The height at which each seat last became the leader.
@@ -75,6 +77,7 @@ impl Tenure {
             is_heir: false,
             predecessors: Predecessors::new(me.world.f()),
             attendance: Vec::new(),
+            was_idle: false,
             failed: BTreeSet::new(),
             led_from: [(leader, tip)].into(),
             has_lost_a_bet: false,
@@ -223,7 +226,9 @@ impl Tenure {
             turn.outbox.took(Path::RoundFailed);
         }
         let is_kept_over_pause = header.leader == self.leader
-            && (!header.has_ticks() || turn.timetable.pauses_after(header.last_tick));
+            && (self.was_idle
+                || !header.has_ticks()
+                || turn.timetable.pauses_after(header.last_tick));
         let is_excused = mem::take(&mut self.has_lost_a_bet);
         if certificate.round > Round(0) && !is_kept_over_pause {
             let later = (1..certificate.round.0).take(turn.me.world.group_size() - 1);

@@ -1,5 +1,7 @@
 //! Servers rejoin and seats change in a pause, by blocks without ticks.
 
+use std::collections::BTreeMap;
+
 use baton_group::Path;
 
 use crate::{chains::foreseen::LyingLeader, cluster::*, crews::*};
@@ -268,4 +270,53 @@ fn a_resume_that_comes_while_a_block_without_ticks_is_half_decided_is_not_held_u
         crews.assert_level();
         assert_votes(&crews, 5);
     }
+}
+
+fn is_no_proposal(_: u16, _: u16, message: &Message) -> bool {
+    !matches!(message, Message::Vote(it) if matches!(it.vote.kind, VoteKind::Proposal { .. }) && it.vote.region == ABROAD)
+}
+
+/// The liar has asked for a block, and casts no vote. Each round fails, until the resume finds the group in some.
+fn failing_for(ms: u64) -> (Crews, u16) {
+    let (mut crews, _) = paused(Crews::new());
+    let leader = crews.replica(5, ABROAD).leader;
+    let rejoin = Rejoin { seat: Seat((leader.0 + 2) % 4), nonce: Hash([1; 32]) };
+    let liar = 4 + u16::from(rejoin.seat.0);
+    crews.switch_off(liar);
+    (4..8).for_each(|to| crews.tell(liar, to, ABROAD, Message::Rejoin(rejoin)));
+    crews.run_screening(ms, is_no_proposal);
+    (crews, 4 + u16::from(leader.0))
+}
+
+#[test]
+fn rounds_that_have_failed_in_a_pause_cost_the_leader_nothing_at_the_resume() {
+    for ms in (500..6_000).step_by(250) {
+        let (mut crews, leader) = failing_for(ms);
+        crews.change(ClockChange::Resume(None));
+        crews.run_screening(150, is_no_proposal);
+        crews.run_ms(4_000);
+        crews.assert_level();
+        assert_eq!(crews.replica(leader, ABROAD).leader_changes, 0, "after {ms} ms");
+    }
+}
+
+#[test]
+fn a_dead_proposer_is_not_awaited_the_longer_for_rounds_that_have_failed_all_night() {
+    let (mut crews, _) = failing_for(600_000);
+    let mut first_seen = BTreeMap::new();
+    for ms in (0..120_000).step_by(100) {
+        crews.run_screening(100, |from, to, message| {
+            if let Message::Vote(SignedVote { vote, .. }) = message {
+                first_seen.entry((vote.region, vote.round, vote.kind)).or_insert(ms);
+            }
+            is_no_proposal(from, to, message)
+        });
+    }
+    // The dead seat proposes in every fourth round, from round 2.
+    let wait_in = |round: Round| {
+        let began = first_seen.get(&(ABROAD, round.minus(1), VoteKind::Precommit))?;
+        Some(first_seen.get(&(ABROAD, round, VoteKind::Prevote))? - began)
+    };
+    let waits = Vec::from_iter((2..1_000).step_by(4).map(Round).filter_map(wait_in));
+    assert!(waits.len() > 1 && waits.iter().all(|ms| *ms < 2_000), "{waits:?}");
 }
