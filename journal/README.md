@@ -67,6 +67,8 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [lending](lending.md): an agency has one allowance for a patch, which goes where it is needed; and refused entities wait in a queue.
 - [downloads](downloads.md): each chunk of a checkpoint proves itself through BLAKE3's own tree, so a liar cannot spoil a download.
 - [second-attack](second-attack.md): what a fresh attack on these limits found, and what was fixed.
+- [what-a-message-costs](what-a-message-costs.md): a sender pays for hashes, and impossible shapes are refused; the verdict on every message.
+- [one-servers-word](one-servers-word.md): a leap takes f+1 signed words, and a handover that fails holds up no lease; the verdict on every unproven field.
 - [floods](floods.md): why floods got leaders replaced; time slices, and a share of the link.
 - [traffic](traffic.md): votes go first, bulk is paced by their delay, and what is over a limit waits.
 - [stampedes](stampedes.md): where a crowd's time goes, and a window that grows under any delay short of its target.

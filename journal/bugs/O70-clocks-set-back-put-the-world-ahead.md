@@ -40,7 +40,7 @@ The model never had the bug, because its crew asks for a leap only as it hears a
 
 **Cost.** One record of the log for a change. A group that played early because more than f of its clocks were fast now always waits for the schedule.
 
-**Left.** While a quorum's clocks are set back, a liar can still claim an overrun, and a leap that is really called for is dated by those clocks. Each takes more than f faults, and one more.
+**Left.** While a quorum's clocks are set back, a leap that is really called for is dated by those clocks. A liar could also claim an overrun, until [M3051](M3051-one-servers-word-raced-the-clock.md).
 
 **Tests.** `clocks_that_are_set_back_after_a_change_leave_the_schedule_as_it_was`, `a_group_that_restarts_once_it_has_heard_what_it_missed_is_still_levelled`,
 `a_leap_is_not_made_again_when_the_time_is_set_back_to_before_it`, `a_council_whose_clocks_are_set_back_does_not_leap_to_a_tick_that_was_due`.

@@ -7,6 +7,12 @@ use crate::{service::ResponseKind, *};
 /// three bytes.
 const REQUEST_FIELDS_MAX: usize = CLIENT_FRAME_BYTES_MAX / 3;
 
+/// No entry of the clock is longer, with its amendment and its proof. Servers pass on none that is.
+const ENTRY_FRAME_BYTES_MAX: usize = 1 << 20;
+const _: () = assert!(
+    2 * (BILL_BYTES_MAX + RECORDERS_BYTES_MAX + CONVICTIONS_BYTES_MAX) <= ENTRY_FRAME_BYTES_MAX
+);
+
 /// The most that blocks may take in Borsh, if they take this many bytes when packed. It follows the
 /// packed length because a client has no shares: a server must spend its link to spend a client's time.
 pub fn unpacked_blocks_max(packed_bytes: usize) -> usize {
@@ -46,17 +52,25 @@ impl Request {
 impl Response {
     /// One byte can take a hundred in memory, so it gives up on what no honest server sends.
     fn read_plain(world: &World, frame: &[u8]) -> Result<Self, DecodeError> {
-        use ResponseKind::{Block, Preview, Summary};
-        let kind = frame.first().and_then(|tag| ResponseKind::from_repr((*tag).into()));
-        // These have no small field that is large in memory, and their certificates are short.
-        if matches!(kind, Some(Block | Summary | Preview))
-            && frame.len() <= WHOLE_BLOCK_BYTES_MAX + CHUNK_BYTES_MAX
+        use ResponseKind::{Block, Clock, Editions, Preview, Summary};
+        let fields_max = match frame.first().and_then(|tag| ResponseKind::from_repr((*tag).into()))
         {
-            return decode(frame);
-        }
-        // Enough for the status of every region, or for the petitions of every agency.
-        let (regions, agencies) = (world.region_ids().count(), world.edition().agencies().len());
-        decode_metered(frame, (512 << 10) + 256 * regions + BILL_BYTES_MAX * agencies).0
+            // These have no small field that is large in memory, and their certificates are short.
+            Some(Block | Summary | Preview)
+                if frame.len() <= WHOLE_BLOCK_BYTES_MAX + CHUNK_BYTES_MAX =>
+            {
+                return decode(frame);
+            }
+            Some(Clock | Editions) if frame.len() <= ENTRY_FRAME_BYTES_MAX => ENTRY_FRAME_BYTES_MAX,
+            Some(Block | Summary | Preview | Clock | Editions) => 0,
+            // Enough for the status of every region, or for the petitions of every agency.
+            _ => {
+                let (regions, agencies) =
+                    (world.region_ids().count(), world.edition().agencies().len());
+                (512 << 10) + 256 * regions + BILL_BYTES_MAX * agencies
+            }
+        };
+        decode_metered(frame, fields_max).0
     }
 }
 

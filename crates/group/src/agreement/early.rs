@@ -126,12 +126,15 @@ impl Early {
     }
 }
 
-/// The most memory that a message takes. Each tick of an outline has its lists, even if they are empty.
+/// The most memory that a message takes. Each tick of an outline has its lists, even if they are empty,
+/// and a clause of one byte takes as much as any other.
 fn footprint(message: &Message) -> usize {
     let parts =
         if let Message::Outline(it) | Message::Sketch(it) = message { it.parts() } else { &[] };
     let ticks: usize = parts.iter().map(|part| part.outline.ticks.len()).sum();
+    let bills = parts.iter().filter_map(|part| part.bill());
     2 * encoded_len(message)
+        + bills.map(|bill| size_of_val(&bill.amendment.clauses[..])).sum::<usize>()
         + ticks * size_of::<TickOutline>()
         + parts.len().max(1) * OVERHEAD_BYTES
 }

@@ -3,8 +3,8 @@
 use std::{io, sync::Arc};
 
 use baton_protocol::{
-    BILL_BYTES_MAX, BLOCK_INPUTS_MAX, BLOCK_TICKS_MAX, Block, Hashable, Hashed, Header, Inputs,
-    Outline, ProofError, SIBLINGS_MAX, World, encoded_len,
+    AmendingStep, BILL_BYTES_MAX, BLOCK_INPUTS_MAX, BLOCK_TICKS_MAX, Bill, Block, Hashable, Hashed,
+    Header, Inputs, Outline, ProofError, SIBLINGS_MAX, World, encoded_len, format8::CLERK,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -40,6 +40,11 @@ impl BlockOutline {
         Self { header: block.header.clone(), outline: block.inputs.outline() }
     }
 
+    /// Only the clerk of format 8 has ever proposed one.
+    pub(crate) fn bill(&self) -> Option<&Bill> {
+        if let Some(AmendingStep::Enact(bill)) = &self.outline.amending { Some(bill) } else { None }
+    }
+
     fn count_inputs(&self) -> usize {
         let outline = &self.outline;
         outline.forks().count() + outline.batches().count() + outline.commands().count()
@@ -49,6 +54,8 @@ impl BlockOutline {
         let Self { header, outline } = self;
         outline.ticks.len() <= BLOCK_TICKS_MAX as usize
             && outline.rejoins.len() <= world.group_size()
+            && (self.bill().is_none()
+                || (header.region == CLERK && world.is_older_than_its_council()))
             && encoded_len(&outline.amending) <= 2 + BILL_BYTES_MAX
             && self.count_inputs() <= BLOCK_INPUTS_MAX
             && outline.hash() == header.inputs

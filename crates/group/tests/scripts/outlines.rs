@@ -126,6 +126,21 @@ fn long_outlines_for_later_heights_fill_no_more_than_their_senders_room() {
 }
 
 #[test]
+fn a_bill_in_an_early_outline_is_held_neither_in_a_world_that_has_no_clerk_nor_beyond_its_senders_room()
+ {
+    for (clauses, result) in [(1, Err(ProofError::WrongContent)), (100_000, Ok(()))] {
+        let mut story = Story::solo(D);
+        let amendment =
+            Hashed::new(Amendment::to(F1.world.edition(), vec![Clause::Crews; clauses]));
+        let bill = Bill { amendment, seals: Vec::new(), closings: Vec::new() };
+        let inputs =
+            Inputs { amending: Some(AmendingStep::Enact(bill.into())), ..Inputs::default() };
+        assert_eq!(story.say(A, wire::proposed_block(&holding(inputs, 2))), result);
+        assert_eq!(story[D].replica.held_bytes(), 0);
+    }
+}
+
+#[test]
 fn a_lying_proposer_cannot_fill_a_replica_with_one_agencys_commands() {
     let mut story = Story::solo(D);
     let all = Vec::from_iter((0..20).map(|number| {

@@ -45,7 +45,7 @@ impl<T: Attested> Testimony<T> {
             let highest = seen.split_off(seen.len().checked_sub(world.f() + 1)?);
             Some((highest[0].1.0, Self(highest.into_iter().collect())))
         };
-        let groups = world.edition().groups().take_while(|_| self.0.len() > world.f());
+        let groups = world.edition().groups().take_while(|_| !self.0.is_empty());
         groups.filter_map(of_group).max_by_key(|(figure, _)| *figure).unwrap_or_default()
     }
 
