@@ -11,7 +11,7 @@ Only the chosen designs were built. The others were thought through.
 | --- | --- | --- |
 | Where is the tick kept? | In the receipts, and in a bequest once the recorder that signed has left. A bequest is shorter than the listing that it replaces, and goes when another has signed for as much. | A tick for each region takes 16 KB of every entry at 4,096 regions, and needs a migration. Runs of regions are short, but a drop could lengthen the list, which a hostile agency may have filled. To inherit at the naming misses a recorder that was named earlier and never ran. |
 | Who checks that a receipt joins on? | The recorder, against a certified entry. An old entry only makes it sign for less. | A first tick in the receipt was the first plan. It is the same recorder's word, so the council would learn nothing. One tick for all regions never joins a region that has halted before it. |
-| What counts as a late start? | Only what `--from` left out, which `recorder.place` notes. | The recording's first tick, or its last gap. But servers may really have lost ticks, as when a group was cut off during the first naming. No receipt could then ever join, and the world would be held for nothing. |
+| What counts as a late start? | Only what `--from` left out, which `recorder.place` notes. | The recording's first tick, or its last gap. But servers may really have lost ticks, as when a group's disks were replaced one after another. No receipt could then ever join, and the world would be held for nothing. |
 | What does `--from` do to a named recorder? | It begins earlier, and says so. | To refuse would fail a service's restart, and the tick may pass between the application and the consent. |
 | What does an expulsion do? | The recorder stays listed until its regions have another, like one that has died. | To drop it lets servers delete ticks that nobody chose to give up. To keep the ticks with no recorder listed has no hold, so disks would fill. |
 

@@ -36,7 +36,22 @@ fn forgetful_world(history_mib: Option<u32>) -> (Shell, Background) {
 
 /// Such a world that runs fast, and whose recorder has been stopped.
 fn without_its_recorder(history_mib: Option<u32>, options: &str) -> (Shell, Background) {
-    let (shell, up) = forgetful_world(history_mib);
+    stop_its_recorder(forgetful_world(history_mib), options)
+}
+
+/// Servers keep the ticks since the council's last entry, so this world has frequent ones.
+fn without_its_unnamed_recorder() -> (Shell, Background) {
+    stop_its_recorder(with_short_lease(), "--unnamed")
+}
+
+fn with_short_lease() -> (Shell, Background) {
+    let mut shell = owing_few_ticks("--grid 1x1 --population 10 --lease 10");
+    shell.variables.push(("BATON_HISTORY_MIB", "0".into()));
+    let (up, _) = shell.up(".");
+    (shell, up)
+}
+
+fn stop_its_recorder((shell, up): (Shell, Background), options: &str) -> (Shell, Background) {
     let recorder = shell.start(&format!("record kept {options}"));
     shell.ok("clock start --speed 10");
     await_recorded(&shell, "kept", 20);
@@ -192,7 +207,8 @@ fn a_named_recorder_leaves_no_gap_whatever_the_budget_and_no_namesake_speaks_for
 
 #[test]
 fn a_recorder_with_no_name_marks_its_gap_without_its_parts() {
-    let (shell, _up) = without_its_recorder(Some(0), "--unnamed");
+    let (shell, _up) = without_its_unnamed_recorder();
+    let stop = shell.json("audit kept")["ticks_checked"].as_u64().unwrap();
     fs::rename(shell.path("kept"), shell.path("archive")).unwrap();
     fs::create_dir(shell.path("kept")).unwrap();
     for file in fs::read_dir(shell.path("archive")).unwrap().map(Result::unwrap) {
@@ -200,7 +216,8 @@ fn a_recorder_with_no_name_marks_its_gap_without_its_parts() {
             fs::rename(file.path(), shell.path("kept").join(file.file_name())).unwrap();
         }
     }
-    await_full_segments(&shell);
+    // One server that has its next tick would do.
+    await_full_segments_until(&shell, |server| oldest_checkpoint(&shell, server) > Some(stop));
     await_trimmed(&shell);
     let last = &shell.json("clock pause")["tick"];
     shell.ends_with(3, &format!("record kept --until {last}"));
@@ -211,9 +228,7 @@ fn a_recorder_with_no_name_marks_its_gap_without_its_parts() {
 #[test]
 fn a_dead_recorder_does_not_hold_the_world_beside_another_which_fills_its_gap() {
     // No hold is shorter than the lease.
-    let mut shell = owing_few_ticks("--grid 1x1 --population 10 --lease 10");
-    shell.variables.push(("BATON_HISTORY_MIB", "0".into()));
-    let _up = shell.up(".").0;
+    let (shell, _up) = with_short_lease();
     let [ours, _theirs] =
         ["record kept --hold 10", "record theirs --agency agency-1"].map(|it| shell.start(it));
     await_named(&shell, 2);
@@ -331,7 +346,7 @@ fn the_end_of_a_recording_reaches_servers_that_were_down_and_outlasts_their_cras
 
 #[test]
 fn ending_a_recording_whose_parts_are_in_an_archive_makes_no_gap() {
-    let (shell, _up) = without_its_recorder(Some(0), "--unnamed");
+    let (shell, _up) = without_its_unnamed_recorder();
     fs::create_dir(shell.path("archive")).unwrap();
     for file in fs::read_dir(shell.path("kept")).unwrap().map(Result::unwrap) {
         if file.file_name().to_string_lossy().ends_with(".part") {

@@ -119,15 +119,17 @@ impl<'a> HistoryReader<'a> {
     }
 
     /// How many of the region's last ticks the disk must have. That is `keep_ticks`, or more if the
-    /// council's entry says that a named recorder lacks them.
+    /// council's entry says that a named recorder lacks them. One may have been named since our entry, as
+    /// while we are cut off, so the ticks that are played on its lease are kept too.
     pub fn ticks_wanted(self, region: RegionId) -> u32 {
         let for_recorders = || {
-            let entry = &self.clock.newest()?.entry;
             let newest = self.holdings(region)?.chain.newest();
+            let entry = self.clock.newest().map_or(self.world.first_entry(), |it| &it.entry);
             // No recorder is late for a tick that the region has yet to play.
             let reached = entry.reached.min(newest);
             let holds = entry.holds(self.world);
-            Some(newest.since(entry.annex.recorders.kept_after(holds, region, reached)?))
+            let kept_after = entry.annex.recorders.kept_after(holds, region, reached);
+            Some(newest.since(kept_after.or((newest <= entry.leased).then_some(reached))?))
         };
         for_recorders().unwrap_or(0).max(self.world.limits().keep_ticks)
     }

@@ -141,6 +141,24 @@ fn a_stopped_recorders_ticks_outlast_every_disk_and_a_seat() {
 }
 
 #[test]
+fn a_group_that_is_cut_off_keeps_its_ticks_for_a_recorder_that_is_named_meanwhile() {
+    let mut crews = Crews::with(|charter| {
+        (charter.limits.keep_ticks, charter.limits.checkpoint_ticks) = (40, 50);
+        charter.limits.checkpoint_delay_ticks = 20;
+    });
+    crews.run_split(1_000, 4..8);
+    let terms = Fixture::recorder(0, &[ABROAD], 3_600);
+    crews.submit(&Request::File(crews.fixture.filed(Filing::Name(terms), &[0, 1, 2])));
+    crews.submit(&Request::Renew);
+    crews.run_split(40_000, 4..8);
+    assert_eq!(crews.entry(4).annex.recorders.named().count(), 0);
+    let tick = crews.entry(0).annex.recorders.recorded(ABROAD).unwrap().next();
+    crews.run_ms(3_000);
+    crews.submit(&Request::Await { region: ABROAD, tick });
+    assert_eq!(crews.run_ms(200).iter().filter(|it| matches!(it, Response::Block(_))).count(), 4);
+}
+
+#[test]
 fn a_seat_that_never_hears_of_a_receipt_does_not_keep_it_out() {
     let mut crews = brief();
     let terms = name(&mut crews, 0, 3_600);

@@ -77,7 +77,9 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let (fixture, disk) = (Arc::new(Fixture::grid(2, 1, 1)), Arc::new(CachedDisk::default()));
+        // No council sits here, and a store keeps all that is played on its last entry's lease.
+        let fixture = Fixture::with(2, 1, 1, |_, _| Vec::new(), |it| it.limits.lease_s = 5);
+        let (fixture, disk) = (Arc::new(fixture), Arc::new(CachedDisk::default()));
         init_disk(&fixture, ServerId(0), disk.clone());
         let (store, logged_votes) = open(&fixture, disk.clone()).unwrap();
         Self {
