@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** A tester of the control plane, on real processes. The expulsion was that tester's lead, and a test confirmed it.
+**Found by.** A tester of the control plane, on real processes. The expulsion was that tester's lead, and a tester that played a lying server showed it.
 
 **How it showed.** `relocate` chose a standby for a dead server's place, and the standby took it first. Each `approve` then said that the proposal might yet be enacted, which it never could.
 An admitted agency that claimed its seats after its expulsion was drafted made that draft invalid.

@@ -27,6 +27,12 @@ pub fn review<'a>(world: &World, draft: &'a Draft) -> Result<Vec<Reviewed<'a>>> 
     let mut edition = drafted.clone();
     let review_step = |step: &'a Draft| {
         let Draft { amendment, seals, .. } = step;
+        // A draft is known by its last step's hash, which must therefore pin all the others.
+        let follows = |next: &Draft| next.amendment.follows == amendment.hash();
+        ensure!(
+            amendment.as_signed() == **amendment && step.sequel.as_deref().is_none_or(follows),
+            "it has been altered since it was drafted"
+        );
         let before = amendment.bases(world).last().unwrap_or(&edition).clone();
         ensure!(before.takes(amendment), AmendmentError::OtherPredecessor);
         ensure!(amendment.takeover().is_none(), "only a standby asks for a takeover");

@@ -6,7 +6,7 @@ use baton_protocol::{testing::Fixture, *};
 use baton_setup::Draft;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
-use crate::{Change, Conditions, NewServer, review, why_void};
+use crate::{Change, Conditions, NewServer, open_petitions, review, why_void};
 
 /// Four agencies, each with one server in all four regions. Keys are found by their public halves, since rival
 /// drafts give the same ids to different ones.
@@ -213,6 +213,21 @@ fn no_agency_voids_its_own_expulsion_by_a_claim_or_a_takeover() {
         town.submit(&draft.amendment).unwrap();
         assert_eq!(town.doomed(), [guest, standby].into());
     }
+}
+
+#[test]
+fn an_altered_copy_of_a_proposal_does_not_take_its_place() {
+    let mut town = Town::new();
+    (0..4).for_each(|it| _ = town.add_standby(AgencyId(it)));
+    let mut draft = town.draft(&Change::Relocate { region: RegionId(0), beside: None }).unwrap();
+    let (Fixture { world, agency_keys, .. }, mut copy) = (&town.fixture, draft.clone());
+    draft.sign(world, AgencyId(1), &agency_keys[1]);
+    let mut altered = Amendment::clone(&copy.amendment);
+    altered.clauses.push(Clause::SignedFor { amends: altered.amends, follows: altered.follows });
+    copy.amendment = Hashed::new(altered);
+    copy.sign(world, AgencyId(0), &agency_keys[0]);
+    let petitions = [&copy, &draft].map(|it| it.to_petition().into());
+    assert_eq!(open_petitions(world, &petitions), [draft]);
 }
 
 impl Town {
