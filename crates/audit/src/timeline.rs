@@ -63,7 +63,7 @@ pub struct Timeline {
     shown: Vec<RegionId>,
     /// Those and their neighbours, whose verdicts say who owns an entity that is crossing.
     replayed: Vec<RegionId>,
-    /// Never empty.
+    /// Never empty. Each that a gap follows ends with its last tick that can be believed.
     stretches: Vec<Stretch>,
     /// With the tick at which it stands.
     cursor: Option<(Tick, Cursor)>,
@@ -125,7 +125,7 @@ impl Timeline {
         let replayed = BTreeSet::from_iter(near.copied());
         let lacking = &replayed - &recording.regions().into_iter().collect();
         let replayed = Vec::from_iter(replayed);
-        let stretches = recording.stretches(&replayed);
+        let mut stretches = recording.stretches(&replayed);
         if stretches.is_empty() {
             recording.require_undamaged()?;
             return Err(match lacking.is_empty() {
@@ -134,6 +134,11 @@ impl Timeline {
             });
         }
         recording.learn_amendments();
+        for stretch in stretches.iter_mut().rev().skip(1) {
+            // Only those who read a stretch are told that none of it can be believed.
+            let end = believed_end(&recording, stretch).ok().filter(|it| stretch.ticks.has(*it));
+            stretch.ticks.end = end.unwrap_or(stretch.ticks.end);
+        }
         Ok(Self {
             recording,
             shown: regions.into_iter().collect(),
@@ -178,8 +183,16 @@ impl Timeline {
         Ok(recorded)
     }
 
+    /// Each includes the ticks just before it that cannot be believed.
     pub fn gaps(&self) -> Vec<Gap> {
-        self.recording.gaps(&self.replayed)
+        let mut gaps = self.recording.gaps(&self.replayed);
+        for (recorded, believed) in
+            self.recording.stretches(&self.replayed).iter().zip(&self.stretches)
+        {
+            let gap = gaps.iter_mut().find(|it| it.after == recorded.ticks.end);
+            gap.into_iter().for_each(|it| it.after = believed.ticks.end);
+        }
+        gaps
     }
 
     pub fn first_tick(&self) -> Tick {

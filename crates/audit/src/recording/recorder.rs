@@ -79,7 +79,10 @@ impl Recorder {
             [] => (notes.iter())
                 .filter(|it| matches!(it, Entry::Gap { region: marked, .. } if *marked == region))
                 .count(),
-            _ => gaps(&catalogue, &[region], &notes).len(),
+            // A checkpoint comes late, so it may be older than the blocks beside it. Those between are archived.
+            [(first, _), ..] => (gaps(&catalogue, &[region], &notes).iter())
+                .filter(|it| it.marked || it.after >= first.start)
+                .count(),
         };
         let earlier_gaps = world.region_ids().map(gaps_of).sum();
         Ok((

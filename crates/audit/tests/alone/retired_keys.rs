@@ -182,6 +182,23 @@ fn branched(story: &Story, entries: &[Entry], tick: u32) -> Result<usize, Timeli
 }
 
 #[test]
+fn the_last_block_before_a_gap_is_part_of_the_gap_if_retired_keys_could_have_made_it() {
+    let story = retiring(END, 1);
+    let mut entries = Story { ends: [10, END, END], ..story.clone() }.entries();
+    entries.extend([
+        Entry::Gap { region: WEST, after: Tick(10) },
+        story.served(&story.state(WEST, 20)),
+    ]);
+    entries.extend(story.blocks(WEST).into_iter().skip(4).map(Entry::Block));
+    let dir = story.record(&entries);
+    let mut timeline = Timeline::open(story.fixture.world.detached(), dir.path()).unwrap();
+    let before = timeline.stretches()[0];
+    timeline.happenings(before).unwrap();
+    let gaps = Vec::from_iter(timeline.gaps().iter().map(|it| (it.after.0, it.until.0)));
+    assert_eq!((before.end.0, gaps), (10 - BLOCK_TICKS, vec![(10 - BLOCK_TICKS, 20)]));
+}
+
+#[test]
 fn a_branch_rests_on_no_block_that_retired_keys_could_have_made() {
     let once = retiring(END, 1);
     assert_eq!(branched(&once, &once.entries(), END - BLOCK_TICKS).unwrap(), 1);
