@@ -84,8 +84,10 @@ impl Monitor {
     fn page(&self, path: &str) -> Page {
         match path {
             "/healthz" => match self.confirm_health().map(|it| it.phase(&self.world)) {
-                Ok(phase) if phase.is_running() => Page::plain("200 OK", "ok"),
-                Ok(phase) => Page::plain("200 OK", &format!("ok\nthe world is {phase}")),
+                Ok(Some(phase)) if !phase.is_running() => {
+                    Page::plain("200 OK", &format!("ok\nthe world is {phase}"))
+                }
+                Ok(_) => Page::plain("200 OK", "ok"),
                 Err(troubles) => Page::plain("503 Service Unavailable", &troubles.join("\n")),
             },
             "/metrics" => self.metrics(Detail::Summary),

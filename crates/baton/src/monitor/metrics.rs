@@ -38,12 +38,14 @@ pub fn gather(
         let age = now().steady - reading.taken.steady;
         metrics.single("reading_age_seconds", "How old these figures are", age.as_secs_f64());
         reading.status.replicas.iter().for_each(|it| _ = meters.list_region(it.region));
-        metrics.clock(reading);
+        if let Some(phase) = reading.phase(world) {
+            metrics.clock(reading, phase);
+            metrics.recorders(reading);
+        }
         metrics.regions(reading);
         metrics.stalls(&reading.status);
         metrics.throttles(&reading.status);
         metrics.quotas(reading);
-        metrics.recorders(reading);
         metrics.borders(&reading.status);
         metrics.full_links(&reading.status);
         metrics.incidents(reading);
@@ -52,9 +54,8 @@ pub fn gather(
 }
 
 impl Metrics<'_> {
-    fn clock(&self, reading: &Reading) {
-        let (phase, number) =
-            (reading.phase(self.world), reading.clock.agreed(self.world).number());
+    fn clock(&self, reading: &Reading, phase: Phase) {
+        let number = reading.clock.agreed(self.world).number();
         let speed = if let Phase::Running { speed } = phase { speed.as_f64() } else { 0.0 };
         self.single("clock_speed", "Times real time, or 0 while the clock stands still", speed);
         self.single("clock_schedule", "The number of the schedule in force", number as f64);

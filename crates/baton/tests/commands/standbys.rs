@@ -4,7 +4,7 @@ use crate::{
     amendments::signed,
     servers::Servers,
     shell::{eventually, list},
-    world::{all_voting, with_world},
+    world::{all_voting, with_waiting_world, with_world},
 };
 
 #[test]
@@ -28,4 +28,16 @@ fn a_standby_is_shown_takes_over_and_voids_no_draft() {
     eventually(|| is_taken_over().then_some(()));
     assert_eq!(shell.json(&format!("amend submit {file} --no-wait"))["edition"], 2);
     assert!(shell.ok(&format!("amend show {file}")).ends_with("It has been enacted.\n"));
+}
+
+#[test]
+fn a_standby_says_nothing_of_the_clock_of_which_nobody_tells_it() {
+    let shell = with_waiting_world("--grid 1x1 --standbys 1");
+    let mut servers = Servers::start(&shell, 4);
+    servers.serve_with(4, "--key keys/agency-0.server-1.key");
+    shell.ok("clock start");
+    let health = eventually(|| Some(servers.get(4, "/healthz")).filter(|it| it.0 == 200));
+    assert_eq!(health.1.trim(), "ok");
+    let gauges = [0, 4].map(|it| servers.get(it, "/metrics").1.contains("clock_interrupted"));
+    assert_eq!(gauges, [true, false]);
 }

@@ -91,6 +91,24 @@ fn a_server_that_is_off_during_a_pause_keeps_its_seats() {
 }
 
 #[test]
+fn a_server_that_is_off_during_a_pause_keeps_its_seats_through_steps() {
+    let mut crews = with_standby();
+    crews.change(ClockChange::Pause);
+    crews.run_ms(4_000);
+    crews.switch_off(DEAD);
+    let paused_at = crews.ticks()[0];
+    for _ in 0..5 {
+        crews.submit(&Request::Motion(crews.agreed(ClockChange::Step(1), 200_000)));
+        crews.run_ms(4_000);
+    }
+    crews.run_ms(2 * WAIT_MS);
+    assert_eq!((epoch(&crews), crews.ticks()[0]), (0, paused_at + 5));
+    crews.submit(&Request::Motion(crews.agreed(ClockChange::Resume(None), 200_000)));
+    crews.run_ms(WAIT_MS + 8_000);
+    assert_votes(&crews, SPARE, ABROAD);
+}
+
+#[test]
 fn a_server_that_died_before_a_pause_is_replaced_in_it() {
     let mut crews = with_standby();
     crews.switch_off(DEAD);

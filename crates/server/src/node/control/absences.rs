@@ -16,9 +16,8 @@ use crate::{
 
 #[derive(Default)]
 pub(super) struct Absences {
-    /// For how long our groups have committed since each mate's last heartbeat.
-    missed: BTreeMap<ServerId, Duration>,
-    /// The tick that each region with a silent member had last reached, and when.
+    silences: BTreeMap<ServerId, Silence>,
+    /// The tick that each of our regions had last reached, and when.
     moved: BTreeMap<RegionId, (Tick, Moment)>,
     reviewed: Moment,
     next_report: Moment,
@@ -26,9 +25,26 @@ pub(super) struct Absences {
     absent: BTreeSet<ServerId>,
 }
 
+/// The time since a mate's last heartbeat.
+struct Silence {
+    began_us: i64,
+    /// How much of it counts.
+    missed: Duration,
+}
+
+impl Silence {
+    /// In a pause a server may be off on purpose, and operators may be a little early. So a silence counts
+    /// there only if the clock ran on after it began. A step is no resume.
+    fn counts_at(&self, schedule: &Schedule, unix_us: i64) -> bool {
+        let runs = |unix_us| schedule.phase_at(unix_us).is_running();
+        runs(unix_us)
+            || (runs(self.began_us) && runs(self.began_us + SILENT_AFTER.as_micros() as i64))
+    }
+}
+
 impl Absences {
     pub fn hear(&mut self, from: ServerId) {
-        self.missed.remove(&from);
+        self.silences.remove(&from);
     }
 
     /// The standbys that we report to.
@@ -40,6 +56,7 @@ impl Absences {
     pub fn review(
         &mut self,
         (now, unix_us): (Moment, i64),
+        schedule: &Schedule,
         services: &mut Services,
         crews: &Crews,
     ) -> bool {
@@ -47,14 +64,16 @@ impl Absences {
         // Our own stall is no mate's silence.
         let passed = (now - std::mem::replace(&mut self.reviewed, now)).min(SILENT_AFTER);
         let stalled = self.stalled_mates(now, world.edition(), crews);
-        self.missed.retain(|mate, _| services.peers.is_mate(*mate));
-        for mate in services.peers.mates().filter(|it| !stalled.contains(it)) {
-            *self.missed.entry(mate).or_default() += passed;
+        self.silences.retain(|mate, _| services.peers.is_mate(*mate));
+        let mut absent = BTreeSet::new();
+        for mate in services.peers.mates() {
+            let fresh = Silence { began_us: unix_us, missed: Duration::ZERO };
+            let silence = self.silences.entry(mate).or_insert(fresh);
+            if !stalled.contains(&mate) && silence.counts_at(schedule, unix_us) {
+                silence.missed += passed;
+                absent.extend((silence.missed >= world.standby_wait()).then_some(mate));
+            }
         }
-        let is_absent = |(mate, missed): &(&ServerId, &Duration)| {
-            **missed >= world.standby_wait() && !stalled.contains(mate)
-        };
-        let mut absent = BTreeSet::from_iter(self.missed.iter().filter(is_absent).map(|it| *it.0));
         absent.extend(self.successors(now, world.edition(), services.me, crews));
         if now >= self.next_report && !absent.is_empty() {
             self.next_report = now + REPORT_EVERY;
@@ -71,12 +90,7 @@ impl Absences {
         me: ServerId,
         crews: &Crews,
     ) -> BTreeSet<ServerId> {
-        let is_at_work = |crew: &Crew| {
-            crew.replicas().next().is_some_and(|replica| {
-                replica.standing().votes()
-                    && (self.has_moved(now, replica.region()) || crew.can_idle(now))
-            })
-        };
+        let is_at_work = |crew| self.is_at_work(now, crew);
         let ours = edition
             .promises()
             .filter(|(region, seat, _)| edition.others_at(*region, *seat).any(|it| it == me));
@@ -88,12 +102,15 @@ impl Absences {
         &all - &held_up
     }
 
-    fn has_moved(&self, now: Moment, region: RegionId) -> bool {
-        self.moved.get(&region).is_some_and(|(_, at)| now - *at < SILENT_AFTER)
+    fn is_at_work(&self, now: Moment, crew: &Crew) -> bool {
+        let has_moved = |it| self.moved.get(&it).is_some_and(|(_, at)| now - *at < SILENT_AFTER);
+        let first = crew.replicas().next();
+        first.is_some_and(|it| {
+            it.standing().votes() && (has_moved(it.region()) || crew.can_idle(now))
+        })
     }
 
-    /// The members of those of our groups that have not committed lately. A group that has halted cannot hand
-    /// over a seat. In a pause a server may be off on purpose, so only a silence that began earlier counts.
+    /// The members of those of our groups that have halted, and so cannot hand over a seat.
     fn stalled_mates(
         &mut self,
         now: Moment,
@@ -107,14 +124,8 @@ impl Absences {
             if tick > moved.0 {
                 *moved = (tick, now);
             }
-            if !self.has_moved(now, region) || !replica.standing().votes() {
-                let goes_on = crew.can_idle(now) && replica.standing().votes();
-                // A pause takes `SILENT_AFTER` to notice.
-                let fell_earlier =
-                    |it| self.missed.get(it).is_some_and(|it| *it > 2 * SILENT_AFTER);
-                stalled.extend(
-                    edition.group(region).iter().filter(|it| !(goes_on && fell_earlier(*it))),
-                );
+            if !self.is_at_work(now, crew) {
+                stalled.extend(edition.group(region));
             }
         }
         stalled

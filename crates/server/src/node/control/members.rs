@@ -83,10 +83,11 @@ impl Members {
     pub(super) fn watch_for_deaths(
         &mut self,
         time: (Moment, i64),
+        schedule: &Schedule,
         services: &mut Services,
         crews: &Crews,
     ) {
-        self.needs_links |= self.absences.review(time, services, crews)
+        self.needs_links |= self.absences.review(time, schedule, services, crews)
             | self.standby.review(time.0, services)
             | self.farewells.review(time.0, services);
     }

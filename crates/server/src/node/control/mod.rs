@@ -42,7 +42,7 @@ impl Control {
             nonce,
         );
         let mut control = Self {
-            clock: Clock::new(world.clone(), store.clock.entry(world).cloned()),
+            clock: Clock::new(world.clone(), *me, store.clock.entry(world).cloned()),
             own_epoch_us: now.unix_us.saturating_sub_unsigned(now.steady.0),
             council: Seat::new(councillor),
             members: Members::default(),
@@ -90,7 +90,8 @@ impl Control {
 
     /// Call it at each heartbeat.
     pub fn watch_for_deaths(&mut self, now: Moment, services: &mut Services, crews: &Crews) {
-        self.members.watch_for_deaths((now, self.unix_us(now, crews)), services, crews);
+        let time = (now, self.unix_us(now, crews));
+        self.members.watch_for_deaths(time, self.clock.in_force(), services, crews);
     }
 
     pub fn on_absence(
