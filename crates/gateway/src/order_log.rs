@@ -14,7 +14,7 @@ use std::{
 
 use baton_client::Client;
 use baton_protocol::{AgencyId, CommandId, World};
-use baton_setup::{Readers, make_folder};
+use baton_setup::{Readers, make_folder, sync_names};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::sync::{mpsc, oneshot};
@@ -183,7 +183,7 @@ impl Writer {
         let name = format!("{}-{:08x}.jsonl", began.replace(':', ""), rand::random::<u32>());
         let path = self.folder.join(name);
         let file = File::options().append(true).create_new(true).mode(0o600).open(&path)?;
-        File::open(&self.folder)?.sync_all().map(|()| LogFile { file, path })
+        sync_names(&self.folder).map(|()| LogFile { file, path })
     }
 }
 

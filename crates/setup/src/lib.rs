@@ -1,6 +1,7 @@
 //! Making a world, and keeping it in files: the map, the placement of groups on servers, the world
 //! file, keys, and the cards that agencies exchange.
 
+mod adoption;
 mod card;
 mod draft;
 mod file;
@@ -20,6 +21,7 @@ mod toml_file;
 mod when;
 mod world_file;
 
+pub use adoption::{sync_folder, sync_names};
 pub use card::*;
 pub use draft::*;
 pub use file::{

@@ -1,9 +1,9 @@
 //! One file of a recording, while it is written.
 
 use std::{
-    fs::File,
-    io,
-    os::unix::fs::FileExt,
+    fs::{self, File},
+    io::{self, ErrorKind, Seek},
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -30,7 +30,6 @@ impl PartWriter {
     /// The file gets its name once its preamble is on the disk, since nothing less can be read.
     pub fn create(path: PathBuf, preamble: Preamble) -> Result<Self, RecordingError> {
         let file = at(&path, || {
-            let failed = |error: FileError| io::Error::other(error.problem);
             let new = NewFile::holding(&path, Readers::Owner, &preamble.to_bytes());
             let new = new.map_err(failed)?;
             let file = new.file().try_clone()?;
@@ -80,13 +79,40 @@ impl PartWriter {
 
     /// Makes what has been appended outlast a crash.
     pub fn sync(&mut self) -> Result<(), RecordingError> {
-        if self.end == self.preamble.synced { Ok(()) } else { self.sync_with(0) }
+        if self.end != self.preamble.synced {
+            self.sync_with(0)?;
+        }
+        self.keep_in_folder()
     }
 
     pub fn finish(mut self) -> Result<(), RecordingError> {
         let (chunks_end, Scan { contents, chunks }) = (self.end, &self.written);
         self.write_frames(&[&encode(&None::<Label>), &encode(contents), &encode(chunks)])?;
-        self.sync_with(chunks_end)
+        self.sync_with(chunks_end)?;
+        self.keep_in_folder()
+    }
+
+    /// Puts the part back if it has been archived or deleted while open. Whatever is written to a file with
+    /// no name is lost when that is closed.
+    fn keep_in_folder(&mut self) -> Result<(), RecordingError> {
+        let Self { path, file, .. } = self;
+        at(path, || {
+            let ours = file.metadata()?;
+            match fs::metadata(&path) {
+                Ok(named) if (named.dev(), named.ino()) == (ours.dev(), ours.ino()) => {
+                    return Ok(());
+                }
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+                _ => {}
+            }
+            let new = NewFile::begin(path, Readers::Owner).map_err(failed)?;
+            file.rewind()?;
+            io::copy(file, &mut new.file())?;
+            let copy = new.file().try_clone()?;
+            new.replace().map_err(failed)?;
+            *file = copy;
+            Ok(())
+        })
     }
 
     fn write_frames(&mut self, frames: &[&[u8]]) -> Result<(), RecordingError> {
@@ -109,4 +135,8 @@ impl PartWriter {
         self.file.write_all_at(&preamble.to_bytes(), 0)?;
         self.file.sync_data()
     }
+}
+
+fn failed(error: FileError) -> io::Error {
+    io::Error::other(error.problem)
 }

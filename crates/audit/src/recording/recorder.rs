@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs::File, path::Path};
 
 use baton_protocol::{AgencyId, EditionId, RegionId, SecretKey, Tick, World, encoded_len};
-use baton_setup::{Readers, make_folder};
+use baton_setup::{Readers, make_folder, sync_folder};
 use rayon::iter::{IntoParallelRefIterator, IntoParallelRefMutIterator, ParallelIterator};
 
 use super::{
@@ -53,6 +53,8 @@ impl Recorder {
     /// It finishes the parts that are cut short. A file of format 8 is left as it is.
     pub fn resume(world: &World, dir: &Path) -> Result<(Self, Spans), RecordingError> {
         let lock = lock(dir)?;
+        // It may have just been moved or copied, and the next receipt speaks for all its parts.
+        at(dir, || Ok(sync_folder(dir)?))?;
         let catalogue = Catalogue::of(vec![open_parts(world, dir, Depth::End)?])?;
         catalogue.require_undamaged()?;
         if catalogue.coverage() != Coverage::Passive {

@@ -235,7 +235,7 @@ impl Journal {
         ensure!(_lock.try_lock().is_ok(), "another `baton inject` is playing for this agency");
         let file = write_anew(folder)?;
         // A journal that a power cut could take away would be of no use.
-        File::open(folder)?.sync_all()?;
+        baton_setup::sync_folder(folder)?;
         let history = History::read(world, folder)?;
         let mut journal = Self { world: world.id(), folder: folder.into(), file, _lock, history };
         if journal.history.client.is_none() {

@@ -7,7 +7,7 @@
 //! on a thread of its own and while the log is synced.
 
 use std::{
-    fs::{self, DirBuilder, File},
+    fs::{self, DirBuilder},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
@@ -19,7 +19,7 @@ use std::{
 };
 
 use baton_protocol::{ServerId, World};
-use baton_setup::{Readers, make_folder};
+use baton_setup::{Readers, make_folder, sync_names};
 use bytes::Bytes;
 use rustix::process::geteuid;
 
@@ -233,7 +233,7 @@ fn open_lasting(folders: &CounterFolders, name: &str) -> io::Result<Cell> {
         let mut cell = Cell::open(folder.join(name))?;
         // A snapshot of the volume brings it back too. So it can expose a disk, but not vouch for one.
         cell.at_start.is_last &= !is_beside_data;
-        File::open(folder)?.sync_all().map(|()| cell)
+        sync_names(folder).map(|()| cell)
     };
     open().map_err(|error| naming(folder, error))
 }

@@ -50,6 +50,16 @@ fn opening_a_folder_syncs_it() {
     assert_eq!(refusal.kind(), io::ErrorKind::InvalidInput);
 }
 
+/// Nor does it sync a file there.
+#[cfg(target_os = "linux")]
+#[test]
+fn opening_a_folder_syncs_the_files_that_were_copied_into_it() {
+    let temporary = tempdir().unwrap();
+    symlink("/proc/version", temporary.path().join("identity")).unwrap();
+    let refusal = Folder::open(&temporary).err().expect("no sync was asked for");
+    assert_eq!(refusal.kind(), io::ErrorKind::InvalidInput);
+}
+
 #[test]
 fn a_name_never_leads_to_the_file_that_had_it_before() {
     let (_temporary, folder) = folder();
