@@ -276,6 +276,24 @@ def test_markers_outlast_a_restart_as_unconfirmed_though_the_server_repeats_noth
     entity(gateway, "tak/waiting", is_unconfirmed)
 
 
+def test_a_marker_does_not_go_stale_in_a_pause_though_its_bridge_restarts(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    eventually(lambda: "has answered" in bridge.log.read_text(), "the link")
+    world.run("clock", "pause")
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+    phone.send(position("waiting", stale=20))
+    memory = world.folder / "bridges/agency-1/tak.memory"
+    eventually(lambda: b"tak/waiting" in memory.read_bytes(), "the memory")
+    bridge.kill()
+    taky.kill()
+    taky.start()
+    time.sleep(20)
+    taky.bridge(world, "--only", "in")
+    world.run("clock", "resume")
+    entity(gateway, "tak/waiting", is_unconfirmed)
+
+
 def test_a_move_in_a_pause_outlasts_a_kill_though_the_server_repeats_nothing(
     make_world, taky, loop
 ):

@@ -65,7 +65,11 @@ impl Inlet {
         let (memory, saved) = memory.unzip();
         // The file may have been a bridge's of another name.
         let saved = saved.into_iter().flatten().filter(|(key, _)| key.starts_with(&prefix));
-        let tracks = Mutex::new(Tracks::new(client.world().clone(), saved.collect()));
+        let clock = client.clone();
+        let run =
+            move |from_us, to_us| run_between(clock.world(), &clock.schedule(), from_us, to_us);
+        let tracks =
+            Mutex::new(Tracks::new(client.world().clone(), saved.collect(), Box::new(run)));
         let inlet = Arc::new(Self {
             gateway,
             client,
@@ -168,9 +172,8 @@ impl Inlet {
 
     /// The wall time for which the exercise's clock has run since then.
     pub fn run_since(&self, then: Instant) -> Duration {
-        let (schedule, tick_hz) = (self.client.schedule(), self.client.world().tick_hz());
-        let [first, last] = [then, Instant::now()].map(|it| schedule.tick_at(self.unix_us(it)));
-        run_between(&schedule, tick_hz, first, last).min(then.elapsed())
+        let [from_us, to_us] = [then, Instant::now()].map(|it| self.unix_us(it));
+        run_between(self.client.world(), &self.client.schedule(), from_us, to_us)
     }
 
     fn now(&self) -> Duration {

@@ -8,7 +8,7 @@ use std::{collections::HashSet, mem, time::Duration};
 
 use baton_protocol::EntityKey;
 use events::NEAR_US;
-pub use events::{Arrival, Events, Lateness};
+pub use events::{Arrival, Events, Lateness, RunBetween};
 use recent::Recent;
 
 use crate::{Sighting, Stamp, memory::Record};
@@ -92,8 +92,14 @@ impl Order {
 
     /// The things that are still in the world by their last events, each standing where that put it, and
     /// when that came.
-    pub fn recall_all(&self, now_us: i64) -> impl Iterator<Item = (&EntityKey, Sighting, i64)> {
-        self.tak.iter().filter_map(move |(key, it)| Some((key, it.recall(now_us)?, it.came_us()?)))
+    pub fn recall_all(
+        &self,
+        now_us: i64,
+        run_between: &RunBetween,
+    ) -> impl Iterator<Item = (&EntityKey, Sighting, i64)> {
+        self.tak.iter().filter_map(move |(key, it)| {
+            Some((key, it.recall(now_us, run_between)?, it.came_us()?))
+        })
     }
 
     pub fn tak_things(&self) -> usize {

@@ -2,10 +2,20 @@
 
 use std::time::{Duration, Instant};
 
-use baton_protocol::{Schedule, Tick};
+use baton_protocol::{Schedule, Tick, World};
+
+/// For how long the clock runs from one Unix time to a later one. It is taken to have run through the
+/// time that the schedule has forgotten.
+pub fn run_between(world: &World, schedule: &Schedule, from_us: i64, to_us: i64) -> Duration {
+    let until = |us: i64| Duration::from_micros(us.saturating_sub(from_us).max(0) as u64);
+    let remembered = schedule.spans().first().filter(|_| schedule.base() > world.first_tick());
+    let forgotten = remembered.map_or(Duration::ZERO, |span| until(span.from_us));
+    let [first, last] = [from_us, to_us].map(|it| schedule.tick_at(it));
+    (forgotten + run_of_ticks(schedule, world.tick_hz(), first, last)).min(until(to_us))
+}
 
 /// For how long the clock runs from one tick to a later one. A leap counts at the speed that follows it.
-pub fn run_between(schedule: &Schedule, tick_hz: u32, first: Tick, last: Tick) -> Duration {
+fn run_of_ticks(schedule: &Schedule, tick_hz: u32, first: Tick, last: Tick) -> Duration {
     let (mut before, mut run_s) = (first, 0.0);
     for end in schedule.spans().iter().map(|span| span.last.min(last)).filter(|end| *end > first) {
         run_s +=
@@ -62,7 +72,7 @@ mod tests {
         let change = |it: Schedule, (change, s)| it.changed(change, at(s)).unwrap();
         let schedule = changes.into_iter().fold(Schedule::clone(first), change);
         let [then, now] = [10, 23].map(|s| schedule.tick_at(at(s)));
-        assert_eq!(run_between(&schedule, tick_hz, then, now), Duration::from_secs(2 + 3));
-        assert_eq!(run_between(&schedule, tick_hz, now, then), Duration::ZERO);
+        assert_eq!(run_of_ticks(&schedule, tick_hz, then, now), Duration::from_secs(2 + 3));
+        assert_eq!(run_of_ticks(&schedule, tick_hz, now, then), Duration::ZERO);
     }
 }

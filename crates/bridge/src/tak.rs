@@ -23,6 +23,7 @@ use crate::{Bridge, StartError, memory::Memory};
 
 /// A phone that is not moving may report only every few minutes.
 const LEFTOVER_GRACE: Duration = Duration::from_secs(300);
+const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
 
 pub struct Settings {
     pub host: String,
@@ -61,12 +62,14 @@ pub fn start(bridge: &Bridge, settings: Settings) -> Result<(), StartError> {
 }
 
 fn open_intake(bridge: &Bridge, memory: &Path) -> Result<Intake, StartError> {
-    let (memory, saved) = Memory::open(memory).map_err(StartError::Memory)?;
+    let (memory, saved) =
+        Memory::open(memory, bridge.client.world().id()).map_err(StartError::Memory)?;
     // An earlier bridge may have been killed in its first greeting.
     let is_new = saved.iter().all(|(_, events)| events.since_its_link() < LEFTOVER_GRACE);
     let (client, timeout) = (bridge.client.clone(), bridge.gateway().timeout());
     let tombstones = async move {
         if is_new { Tombstones::fetch(&client, timeout).await } else { Tombstones::default() }
     };
-    Ok(Intake::open(bridge.inlet(LEFTOVER_GRACE, Some((memory, saved))), tombstones))
+    let grace = if memory.is_whole() { LEFTOVER_GRACE } else { FOR_GOOD };
+    Ok(Intake::open(bridge.inlet(grace, Some((memory, saved))), tombstones))
 }

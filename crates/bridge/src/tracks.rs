@@ -23,7 +23,7 @@ use baton_setup::{Projection, centidegrees, metres, millimetres};
 use crate::{
     Act, Dropped, Sighting, Stamp,
     memory::Record,
-    order::{Arrival, Lateness, Order},
+    order::{Arrival, Lateness, Order, RunBetween},
     unconfirmed::{Doubt, Told},
 };
 
@@ -38,6 +38,7 @@ const REPRIEVE: Duration = Duration::from_secs(12);
 pub struct Tracks {
     pub order: Order,
     world: Arc<World>,
+    run_between: Box<RunBetween>,
     all: HashMap<EntityKey, Track>,
     /// Until then, a key with no track may have an entity that an earlier bridge left.
     has_adopted_all: bool,
@@ -80,10 +81,11 @@ struct Track {
 }
 
 impl Tracks {
-    pub fn new(world: Arc<World>, saved: Vec<Record>) -> Self {
+    pub fn new(world: Arc<World>, saved: Vec<Record>, run_between: Box<RunBetween>) -> Self {
         let order = Order::new(TRACKS_MAX, saved);
         Self {
             world,
+            run_between,
             all: HashMap::new(),
             order,
             has_adopted_all: false,
@@ -167,7 +169,9 @@ impl Tracks {
             }
             None if !has_room => {}
             _ => {
-                if let Some(seen) = self.order.events(&key).and_then(|it| it.recall(came_us)) {
+                if let Some(seen) =
+                    self.order.events(&key).and_then(|it| it.recall(came_us, &*self.run_between))
+                {
                     let track = self.all.entry(key).or_default();
                     track.see(seen, now);
                     track.doubt.set(true);
@@ -205,7 +209,7 @@ impl Tracks {
     /// report from after the tick at which that came, if `tick_at` knows one. Only once all are adopted
     /// is a thing known to have no entity, and given one.
     pub fn recall(&mut self, now_us: i64, now: Duration, tick_at: impl Fn(i64) -> Option<Tick>) {
-        for (key, seen, came_us) in self.order.recall_all(now_us) {
+        for (key, seen, came_us) in self.order.recall_all(now_us, &*self.run_between) {
             let has_room = self.all.len() < TRACKS_MAX;
             match self.all.get_mut(key) {
                 Some(track @ Track { expires: Some(_), sighting: None, .. }) => {

@@ -62,8 +62,15 @@ struct Place {
     heading_deg: Option<f64>,
     kind: Kind,
     label: LabelParts,
+    /// When it would be stale, if the clock ran all the while.
     stale_us: i64,
+    /// A branch has its parent's memory, but not the parent's clock. So a place from there ages in wall time.
+    #[borsh(skip)]
+    is_of_this_world: bool,
 }
+
+/// For how long the exercise's clock has run from one Unix time to a later one.
+pub type RunBetween = dyn Fn(i64, i64) -> Duration + Send;
 
 impl Events {
     pub fn lateness(&self, event: EventStamp) -> Option<Lateness> {
@@ -80,7 +87,8 @@ impl Events {
         self.place = seen.cloned().map(|seen| {
             let Sighting { at, altitude_m, heading_deg, kind, label, lifetime, .. } = seen;
             let stale_us = came_us + lifetime.as_micros() as i64;
-            Place { at, altitude_m, heading_deg, kind, label: LabelParts::clone(&label), stale_us }
+            let (label, is_of_this_world) = (LabelParts::clone(&label), true);
+            Place { at, altitude_m, heading_deg, kind, label, stale_us, is_of_this_world }
         });
         let is_out_of_order = self.newest_us.is_some_and(|(newest_us, since_us)| {
             sent_us < newest_us && (act != Act::Report || came_us < since_us + SET_BACK_US)
@@ -110,12 +118,24 @@ impl Events {
         self.place.is_some()
     }
 
-    /// The thing, standing where the event in force put it, unless that is stale by now.
-    pub fn recall(&self, now_us: i64) -> Option<Sighting> {
-        let Place { at, altitude_m, heading_deg, kind, label, stale_us } =
-            self.place.clone().filter(|it| it.stale_us > now_us)?;
-        let (lifetime, age) = (Duration::from_micros(stale_us.abs_diff(now_us)), Duration::ZERO);
-        let label = label.into();
+    pub fn is_of_this_world(&self) -> bool {
+        self.place.as_ref().is_some_and(|it| it.is_of_this_world)
+    }
+
+    pub fn heard_in_this_world(mut self, was: bool) -> Self {
+        self.place.iter_mut().for_each(|it| it.is_of_this_world = was);
+        self
+    }
+
+    /// The thing, standing where the event in force put it, unless that is stale by now. As in a bridge that
+    /// has run on, it has not aged while the clock stood still.
+    pub fn recall(&self, now_us: i64, run_between: &RunBetween) -> Option<Sighting> {
+        let (place, came_us) = self.place.clone().zip(self.came_us())?;
+        let Place { at, altitude_m, heading_deg, kind, label, stale_us, is_of_this_world } = place;
+        let run_until_us = came_us + run_between(came_us, now_us).as_micros() as i64;
+        let left_us = stale_us - if is_of_this_world { run_until_us.min(now_us) } else { now_us };
+        let lifetime = Duration::from_micros(left_us.try_into().ok().filter(|us| *us > 0)?);
+        let (label, age) = (label.into(), Duration::ZERO);
         Some(Sighting { at, a_second_on: at, altitude_m, heading_deg, kind, label, lifetime, age })
     }
 

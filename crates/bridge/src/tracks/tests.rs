@@ -8,12 +8,22 @@ use baton_protocol::{
 use baton_setup::Projection;
 
 use super::{TRACKS_MAX, Tracks, tick_of};
-use crate::{Act, Dropped, EventStamp, Sighting, Stamp, unconfirmed::Told};
+use crate::{
+    Act, Dropped, EventStamp, Sighting, Stamp,
+    memory::{Memory, Record},
+    unconfirmed::Told,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 fn tracks() -> Tracks {
-    Tracks::new(Fixture::grid(1, 1, 1).world, Vec::new())
+    remembering(Vec::new())
+}
+
+/// Its clock has never stood still.
+fn remembering(saved: Vec<Record>) -> Tracks {
+    let run = |from_us: i64, to_us| Duration::from_micros(from_us.abs_diff(to_us));
+    Tracks::new(Fixture::grid(1, 1, 1).world, saved, Box::new(run))
 }
 
 fn key() -> EntityKey {
@@ -501,7 +511,7 @@ fn an_event_is_expected_at_its_own_time_and_the_error_that_its_clock_has_shown()
 
 /// The next bridge, which has only what this one has saved.
 fn restarted(tracks: &mut Tracks) -> Tracks {
-    Tracks::new(tracks.world.clone(), decode(&encode(&tracks.order.take_unsaved())).unwrap())
+    remembering(decode(&encode(&tracks.order.take_unsaved())).unwrap())
 }
 
 fn place_and_speed(row: &KeyRow) -> (i32, i32) {
@@ -544,7 +554,7 @@ fn whichever_event_a_server_repeats_the_next_bridge_has_the_one_in_force_until_t
         let (mut earlier, events) = (tracks(), [(100, 20), (99, 30)]);
         events.into_iter().for_each(|it| _ = hear(&mut earlier, it, 100));
         for (repeated, is_adopted) in events.into_iter().zip([false, true]) {
-            let mut next = Tracks::new(earlier.world.clone(), earlier.order.take_all());
+            let mut next = remembering(earlier.order.take_all());
             is_adopted.then(|| next.adopt(key(), 300 * SECOND, None));
             assert_eq!(hear(&mut next, repeated, 200), Err(Dropped::Late));
             assert_eq!(place_and_speed(&rows(&mut next, 1)[0]), (x_m * 1_000, 0));
@@ -560,7 +570,7 @@ fn a_remembered_marker_stays_unconfirmed_until_it_is_stale_though_no_server_repe
     let seen = Sighting { lifetime: 900 * SECOND, ..sighting(&earlier, 20) };
     earlier.hear(key(), Stamp::Utc(stamp), Some(seen), Duration::ZERO).unwrap();
     for has_entity in [true, false] {
-        let mut next = Tracks::new(earlier.world.clone(), earlier.order.take_all());
+        let mut next = remembering(earlier.order.take_all());
         has_entity.then(|| next.adopt(key(), 300 * SECOND, Some(Tick(1))));
         next.finish_adopting();
         next.recall(100_000_000, Duration::ZERO, |_| Some(Tick(0)));
@@ -570,6 +580,28 @@ fn a_remembered_marker_stays_unconfirmed_until_it_is_stale_though_no_server_repe
             assert_eq!(tags(&mut next, 0), "unconfirmed");
         }
         assert_eq!((1..999).find(|it| !rows(&mut next, *it).is_empty()), Some(800));
+    }
+}
+
+#[test]
+fn a_remembered_marker_has_not_aged_in_a_pause_of_the_world_in_which_it_was_heard() {
+    let (mut earlier, folder) = (tracks(), tempfile::tempdir().unwrap());
+    let stamp = EventStamp { sent_us: 0, came_us: 0, linked_us: 0, digest: 1, act: Act::Mark };
+    let seen = Sighting { lifetime: 900 * SECOND, ..sighting(&earlier, 20) };
+    earlier.hear(key(), Stamp::Utc(stamp), Some(seen), Duration::ZERO).unwrap();
+    let (path, ours) = (folder.path().join("tak.memory"), earlier.world.id());
+    Memory::open(&path, ours).unwrap().0.append(&earlier.order.take_all()).unwrap();
+    // Of 600 s, the clock has run for 100.
+    let (other, now_us) = (baton_protocol::Hash::ZERO, 600_000_000);
+    for (world, is_repeated, left_s) in [(ours, false, 800), (ours, true, 800), (other, false, 300)]
+    {
+        let saved = Memory::open(&path, world).unwrap().1;
+        let mut next = Tracks::new(earlier.world.clone(), saved, Box::new(|_, _| 100 * SECOND));
+        let again = Stamp::Utc(EventStamp { came_us: now_us, ..stamp });
+        is_repeated.then(|| next.hear(key(), again, None, Duration::ZERO));
+        next.finish_adopting();
+        next.recall(now_us, Duration::ZERO, |_| None);
+        assert_eq!((1..999).find(|it| rows(&mut next, *it) == [removal(*it)]), Some(left_s));
     }
 }
 
@@ -643,7 +675,7 @@ fn a_remembered_move_is_reported_unless_its_entity_has_a_report_from_after_it() 
     let stamp = EventStamp { sent_us: 0, came_us: 0, linked_us: 0, digest: 1, act: Act::Mark };
     earlier.hear(key(), Stamp::Utc(stamp), Some(sighting(&earlier, 80)), Duration::ZERO).unwrap();
     for (came, is_owed) in [(Some(4), false), (Some(5), true), (Some(6), true), (None, true)] {
-        let mut next = Tracks::new(earlier.world.clone(), earlier.order.take_all());
+        let mut next = remembering(earlier.order.take_all());
         next.adopt(key(), 300 * SECOND, Some(Tick(5)));
         next.recall(0, Duration::ZERO, |_| came.map(Tick));
         let said = rows(&mut next, 9).first().map(place_and_speed);
