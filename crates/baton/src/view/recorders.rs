@@ -27,7 +27,7 @@ pub struct RecorderView {
     consents_lacking: usize,
     yet_to_consent: Vec<String>,
     would_drop: Vec<String>,
-    /// The last tick that it has signed for, in all its regions that have not halted.
+    /// The last tick that it has signed for, in all its regions that have not halted, or in all if all have.
     tick: Option<Tick>,
     halted_regions: Vec<RegionId>,
     /// One of those that is known to have played on.
@@ -46,6 +46,11 @@ impl RecorderView {
         let is_lost = |region| {
             let kept_after = entry.annex.recorders.kept_after(holds, region, entry.reached);
             kept_after > Some(it.tick())
+        };
+        // With no region that runs, a receipt's own tick is only the one that was due.
+        let reached = |signed: &RecorderProgress| {
+            let running = it.terms.regions.iter().find(|it| !signed.halted.contains_key(it));
+            running.map(|_| signed.tick).or(it.terms.regions.iter().map(|it| signed.of(it)).min())
         };
         let outrun_in = entry.annex.recorders.outrun_in(it, holds.of(&it.terms));
         Self {
@@ -68,7 +73,7 @@ impl RecorderView {
             },
             yet_to_consent: seated.difference(&it.backers).filter(|_| !named).map(name).collect(),
             would_drop: it.opponents.iter().map(name).collect(),
-            tick: it.progress.as_ref().map(|it| it.tick),
+            tick: it.progress.as_ref().and_then(reached),
             halted_regions: it.progress.iter().flat_map(|it| it.halted.keys().copied()).collect(),
             at_risk: entry.annex.recorders.is_at_risk(holds, it, entry.reached),
             missed_region: entry.annex.recorders.missed_by(holds, it),
@@ -190,5 +195,19 @@ impl fmt::Display for RecordersView {
         }
         self.recorders.iter().try_for_each(|it| write!(f, "{it}"))?;
         write!(f, "{}", self.warnings())
+    }
+}
+
+#[test]
+fn a_recorder_whose_regions_have_all_halted_has_reached_only_their_last_tick() {
+    let (fixture, regions) = (testing::Fixture::grid(2, 1, 1), [0, 1].map(RegionId));
+    let (world, terms) = (&fixture.world, testing::Fixture::recorder(0, &regions, 60));
+    for (halted, reached) in [(1, 561), (2, 60)] {
+        let halted = regions.into_iter().zip([70, 60].map(Tick)).take(halted).collect();
+        let receipt = Filing::Receipt(terms.id(), RecorderProgress { tick: Tick(561), halted });
+        let filings = [Filing::Name(terms.clone()), receipt];
+        let filings = filings.map(|it| fixture.filed(it, &[0, 1, 2])).into();
+        let entry = world.first_entry().next(world, &Agenda { filings, ..Agenda::default() });
+        assert_eq!(RecorderView::all(world, &entry)[0].tick, Some(Tick(reached)));
     }
 }

@@ -402,6 +402,25 @@ fn a_region_that_is_added_to_a_recording_late_does_not_count_as_whole() {
 }
 
 #[test]
+fn ticks_that_were_skipped_after_an_archived_session_do_not_count_as_recorded() {
+    let shell = owing_few_ticks("--grid 1x1");
+    let _up = shell.up(".");
+    shell.ok("clock start --speed 10");
+    shell.ok("record kept --unnamed --until 20");
+    for file in fs::read_dir(shell.path("kept")).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("crew") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    let tick = || shell.json("clock")["tick"].as_u64().unwrap();
+    let late = tick() + 600;
+    eventually(|| (tick() > late).then_some(()));
+    let rest = format!("record kept --unnamed --until {}", late + 100);
+    shell.ok(&format!("{rest} --from {late}"));
+    shell.is_unknown(&rest, "it begins only at tick");
+}
+
+#[test]
 fn a_recorder_with_a_late_from_neither_skips_nor_signs_for_ticks_that_no_recording_has() {
     let shell = owing_few_ticks("--grid 1x1 --population 10 --lease 20");
     let (_up, first) = (shell.up(".").0, shell.start("record kept"));

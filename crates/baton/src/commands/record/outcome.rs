@@ -42,7 +42,8 @@ impl Recorded {
 
 fn lack(Span { start, end }: Span, has_ended: bool, place: &Place) -> Option<String> {
     let checkpoints = place.lacking.iter().filter(|(_, tick)| *tick <= end).count();
-    match place.began.filter(|began| *began > start) {
+    let began = place.began.or(place.skipped.values().copied().max());
+    match began.filter(|began| *began > start) {
         Some(began) if began > end => Some(format!(
             "the servers no longer have tick {end}, so only later ones are recorded"
         )),

@@ -199,6 +199,8 @@ impl RecordingClient {
             *track = Track::new(None, place.ticks.get(region).copied(), wanted, moment);
             if track.written().is_none() {
                 place.skipped.insert(*region, wanted.start);
+                // Any archived parts end before that, so the recording begins anew.
+                place.began = None;
             }
             earliest = earliest.min(wanted.start);
         }
