@@ -121,6 +121,35 @@ def test_a_long_file_lets_other_drawings_pass(gateway, ours):
     assert max(np.diff(ticks)) < (drawing.result()["tick"] - ticks[0]) / 2
 
 
+def test_a_drawing_that_only_waits_its_turn_is_waited_for(make_world):
+    world = make_world("--grid", "1x1")
+    gateway = world.gateway("--timeout", 5)
+    heavy = {"spawn": {"kind": "fire", "at": {"x_m": 5, "y_m": 5}, "attributes": "00" * 4000}}
+    near = {"size": 0.002, "lon": 150.105, "lat": -33.496}
+    with ThreadPoolExecutor(3) as pool:
+        # The default quota pays for these in about 14 s.
+        pool.submit(gateway.json, "/v1/commands", {"commands": [heavy] * 3000})
+        eventually(lambda: gateway.json("/v1/counts")["total"], "the first of the batch")
+        drawings = [
+            pool.submit(gateway.json, f"/v1/shapes?name={points}", mapping(star(points, **near)))
+            for points in [8, 10_000]
+        ]
+        assert [it.result()["names"] for it in drawings] == [["8"], ["10000"]]
+
+
+def test_a_drawing_whose_region_has_halted_is_unknown_with_a_ticket(make_world):
+    world = make_world("--grid", "1x1")
+    gateway = world.gateway("--timeout", 3)
+    world.gateway().spawn("fire", 5, 5)
+    gateway.json("/v1/time")
+    for server in 0, 1:
+        world.servers[server].kill()
+    with pytest.raises(HTTPError) as failure:
+        gateway.json("/v1/shapes?name=Fire", mapping(star(8, 0.002, 150.105, -33.496)))
+    error = json.load(failure.value)["error"]
+    assert error["code"] == "unknown" and error["ticket"]
+
+
 def test_counts_and_filters_agree_with_shapely_on_a_snapshot_of_the_same_tick(gateway, ours):
     dice = np.random.default_rng(1)
     ours.send_all(

@@ -70,7 +70,9 @@ mod tuning;
 mod update;
 mod verdicts;
 
-pub use client::{Blocks, Client, Fate, Handoff, Patience, Reply, fetch_admission, share_out};
+pub use client::{
+    Blocks, Client, Fate, Handoff, Patience, Reply, Stuck, fetch_admission, share_out,
+};
 pub use clock::{ClockError, Time};
 pub use counts::RegionCounts;
 pub use error::{Error, Failure};

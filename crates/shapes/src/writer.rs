@@ -14,7 +14,7 @@ const UPLOADS_UNDER_WAY_MAX: usize = 4;
 #[derive(Clone)]
 pub struct Writer {
     pub client: Arc<Client>,
-    /// How long it waits for each answer after the last.
+    /// How long a command may come no nearer to an answer. Waiting its turn does not count.
     pub timeout: Duration,
 }
 
@@ -49,12 +49,18 @@ impl Writer {
         Ok(Ok(()))
     }
 
-    /// Waits for one of a revision's commands, and gives it up if it takes too long.
-    pub fn outcome(
+    /// Waits for one of a revision's commands, and gives it up if it is stuck.
+    fn outcome(
         &self,
         (issued, reply): (Issued, Reply<Answer, Failure>),
     ) -> Result<Result<Tick, Rejection>, Failure> {
-        let answer = match (reply.wait_for(self.timeout), &issued.command.order) {
+        let mut ended = reply.wait_for(self.timeout);
+        while let Err(Failure::Unknown(Error::TimedOut(_))) = ended
+            && let Ok(left) = self.client.patience_left(issued.id, self.timeout)
+        {
+            ended = reply.wait_for(left);
+        }
+        let answer = match (ended, &issued.command.order) {
             (Err(Failure::Unknown(Error::TimedOut(_))), Order::Shapes(owner, _)) => {
                 let late = Error::TimedOut(vec![self.client.world().home_of_shapes(*owner)]);
                 self.client.abandon(issued.id, reply).unwrap_or(Err(Failure::Unknown(late)))

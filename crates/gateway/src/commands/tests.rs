@@ -97,12 +97,19 @@ async fn a_retired_key_leaves_what_was_taken_in_doubt_and_has_the_rest_refused()
     let (gateway, fixture) = (Gateway::new(client(), Duration::from_secs(60)), fixture());
     let retire = || Ok(Instruction::Order(Order::Entity(EntityId(0), Action::Retire)));
     let call = call(&gateway);
-    let earlier = gateway.issue(&call, retire());
+    let json = br#"{"spawn": {"kind": "person", "key": "a", "at": {"x_m": 5, "y_m": 5}}}"#;
+    let spawn = gateway.order(&Role::Command.into(), api::json::from_json(json).unwrap());
+    let earlier = [retire(), spawn].map(|order| gateway.issue(&call, order));
     let rekey = Clause::Rekey { agency: AgencyId(0), key: SecretKey::from_seed([60; 32]).public() };
     let bill = fixture.bill(Amendment::to(fixture.world.edition(), vec![rekey]), &[0, 1, 2, 3]);
     Verifier::new(gateway.client().unwrap().world().clone()).learn(fixture.enact(bill)).unwrap();
     gateway.client().unwrap().ask_for_frontier();
-    assert_eq!(told(gateway.await_answer(&call, earlier, Instant::now()).await).code, "unknown");
+    for issued in earlier {
+        let answer = told(gateway.await_answer(&call, issued, Instant::now()).await);
+        assert_eq!(answer.code, "unknown");
+        let looked_up = gateway.look_up(&answer.ticket.expect("it has a ticket")).await.unwrap();
+        assert!(!looked_up.message.contains("forgotten"), "{looked_up:?}");
+    }
     let later = gateway.issue(&call, retire());
     assert_eq!(told(gateway.await_answer(&call, later, Instant::now()).await).code, "forbidden");
 }

@@ -75,8 +75,9 @@ impl Gateway {
         let (names, order): (Vec<_>, _) =
             (revision.names().map(|name| name.to_string()).collect(), revision.order().clone());
         let writer = Writer { client: self.client()?.clone(), timeout: self.timeout };
-        let (uploaded, writer, turn) =
-            blocking(move || (writer.upload(&revision), writer, turn)).await;
+        // With no uploads it takes no thread, and none of the region's room for them.
+        let turn = (!revision.uploads().is_empty()).then_some(turn);
+        let (uploaded, _turn) = blocking(move || (writer.upload(&revision), turn)).await;
         uploaded??;
         let its_call = call.clone();
         let issue = move |id| {
@@ -86,9 +87,10 @@ impl Gateway {
             })
         };
         let deed = json!({verb: {"names": names}});
-        let (_, sent) = self.log_then(&call.bearer, (deed, true), issue).await?;
-        let (outcome, _turn) = blocking(move || (writer.outcome(sent), turn)).await;
-        Ok(api::Revision { tick: outcome??.0, names })
+        let (_, (issued, reply)) = self.log_then(&call.bearer, (deed, true), issue).await?;
+        let answer = self.await_while_it_moves(issued.id, reply).await?;
+        answer.result?;
+        Ok(api::Revision { tick: answer.tick.0, names })
     }
 }
 
