@@ -4,6 +4,7 @@ import itertools
 import json
 import struct
 import subprocess
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -209,3 +210,21 @@ def test_an_export_loads_to_the_millimetre_even_at_the_worlds_edge(make_world, t
     world.run("init", "again", *place, "--load", f"agency-0=start.{form}")
     first, again = (world.folder / it / "genesis/0.bin" for it in [".", "again"])
     assert again.read_bytes() == first.read_bytes()
+
+
+def test_an_export_of_long_attributes_takes_little_memory(make_world):
+    world = make_world("--grid", "1x1")
+    heavy = {"spawn": {"kind": "fire", "at": {"x_m": 5, "y_m": 5}, "attributes": "ab" * 4000}}
+    world.gateway().json("/v1/commands", {"commands": [heavy] * 500})
+    last = json.loads(world.run("clock", "--json"))["tick"] + 200
+    world.run("record", "kept", "--until", last)
+    # A child's peak starts at its parent's, so a small process is its parent.
+    measure = (
+        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True);"
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+    )
+    export = [sys.executable, "-c", measure, BATON, "export", "kept", "all.parquet"]
+    peak_kb = int(subprocess.check_output(export, cwd=world.folder).split()[-1])
+    query = f"select sum(octet_length(attributes)) from '{world.folder}/all.parquet'"
+    [(written,)] = duckdb.sql(query).fetchall()
+    assert peak_kb * 1024 < 400_000_000 <= written
