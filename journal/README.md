@@ -139,6 +139,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [simulator-council](simulator-council.md): the judge rebuilds the clock's log, seats of the council lie, and splits outlast the lease.
 - [liars](liars.md): a liar is the real server inside a wrapper that rewrites its frames.
 - [planning-liars](planning-liars.md): liars set up a state in order to exploit it, and each forgery is wrong in one way only.
+- [unscripted-liar](unscripted-liar.md): a liar that changes any field of any message by its own decoder, what it finds, and what it cannot.
 - [breaking-shared-chains](breaking-shared-chains.md): what broke the chain that a patch shares, the liars that had stopped acting on it, and verdicts on the tests that it changed.
 - [scripted-tests](scripted-tests.md): short scripts guard against regressions, because seeds drift when formats change.
 - [mutants](mutants.md): the tests are themselves tested, with planted bugs and mutation testing.

@@ -30,8 +30,7 @@ pub(crate) fn vouch_for_whole_disks(
         })
     };
     let is_sound = |it: &Server| {
-        // Its disk lacks what its twin signed.
-        let is_old = it.repute.was_twin && stands(it, Standing::Rejoining);
+        let is_old = it.repute.has_unlogged_votes && stands(it, Standing::Rejoining);
         matches!(it.role, Role::Honest)
             && it.repute.memory == Memory::Intact
             && it.resumes != Moment::NEVER

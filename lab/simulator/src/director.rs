@@ -26,6 +26,8 @@ pub const FIRST_CLOCK_SEED: u64 = 10_000_000_000;
 const NOTICE: Duration = ms(600);
 /// The clock leaps to a region that is further ahead than this.
 const AHEAD_MAX: Duration = ms(2_000);
+/// Liars that know no script get pauses of up to this long, since groups act in those only after a while.
+const LONG_PAUSE: Duration = ms(20_000);
 /// A long storm holds no more ticks than this, so that the commander's commands outlast it.
 const LONG_STORM_TICKS_MAX: f64 = 3_000.0;
 
@@ -111,6 +113,8 @@ impl Director {
         let (world, dice) = (&self.stage.world, &mut self.dice);
         let storm_ticks = (self.heals - Moment(0)).as_secs_f64() * f64::from(world.tick_hz());
         let fastest = if self.is_long { LONG_STORM_TICKS_MAX / storm_ticks } else { f64::MAX };
+        // Faster ticks cost much, and give such liars nothing new to work on.
+        let fastest = if self.stage.is_unscripted { 2.0 } else { fastest };
         let speed = Speed::times(fastest.min(dice.among([0.1, 0.5, 1.0, 1.0, 2.0, 5.0, 10.0])))?;
         let step = Step(dice.scale(1..=30) as u32);
         let (least, phase) = (2 * self.stage.latency + ms(10), clock.phase_at(world, unix_us(now)));
@@ -123,6 +127,9 @@ impl Director {
             Phase::Paused { .. } => dice.among([Resume(None), Resume(Some(speed)), step]),
             Phase::Interrupted => dice.among([Resume(Some(speed)), Pause, CatchUp]),
         };
+        if self.stage.is_unscripted && change == Pause {
+            self.next = (self.next + dice.up_to(LONG_PAUSE)).min(self.heals).max(self.next);
+        }
         self.tally.saw(Seen::Pauses, change == Pause);
         self.tally.saw(Seen::ChangesOfSpeed, matches!(change, ClockChange::Speed(_)));
         Some(clock.draft(world, change, at_us))
@@ -152,6 +159,8 @@ impl Director {
         let is_seated = |id: &ServerId| self.stage.world.edition().council().seat_of(*id).is_some();
         let one = self.dice.pick(clocks(servers).map(|(id, _)| id).filter(is_seated));
         let share = self.dice.among([0, 0, 40, 100]);
+        // The judge demands a decision of these worlds, whose newest council may not sit yet.
+        let share = if self.stage.is_unscripted && self.stage.has_spares() { 100 } else { share };
         self.tally.saw(Seen::MotionsSentToSome, share < 100);
         let frame = bytes::Bytes::from(encode(&Request::Motion(signed)));
         for server in servers.iter().filter(|it| Some(it.id) == one || self.dice.percent(share)) {

@@ -25,6 +25,7 @@ mod stage;
 mod sweep;
 mod tally;
 mod town;
+mod unscripted;
 
 pub use chains::{CREW_SEEDS, MERGING_SEEDS, SOLO_SEEDS};
 pub use clients::reporter::FIRST_REPORTING_SEED;
@@ -44,3 +45,4 @@ pub use simulation::{Passed, plot_of, retake, simulate};
 pub use sweep::{Summary, sweep};
 pub use tally::Tally;
 pub use town::FIRST_TOWN_SEED;
+pub use unscripted::FIRST_UNSCRIPTED_SEED;

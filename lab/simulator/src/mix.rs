@@ -39,6 +39,26 @@ const AGENCIES: &Shares = &[(CONSORTIUM_SEEDS, 300)];
 const REPORTS: &Shares = &[(FIRST_REPORTING_SEED, 200)];
 const SETTINGS: &Shares = &[(DEFAULT_SEEDS, 200)];
 
+/// The worlds of liars that know no script. They need no other liars, but gain by sketches and bets.
+const UNSCRIPTED: [&Shares; 5] = [
+    &[
+        (FIRST_CLOCK_SEED, 450),
+        (FIRST_AMENDED_SEED, 300),
+        (FIRST_STANDBY_SEED, 40),
+        (FIRST_SUCCESSOR_SEED, 40),
+    ],
+    &[(FIRST_BETTING_SEED, 100), (FIRST_SKETCHING_SEED, 100)],
+    &[(SOLO_SEEDS, 50), (CREW_SEEDS, 500)],
+    &[(FIRST_REPORTING_SEED, 50)],
+    SETTINGS,
+];
+
+/// The ordinary seed whose kind of world the unscripted seed with this number has.
+pub(crate) fn world_of_unscripted(number: u64) -> u64 {
+    let mut dice = Dice::new(number).aside();
+    number + UNSCRIPTED.iter().map(|shares| draw(&mut dice, shares)).sum::<u64>()
+}
+
 /// The seed that ends in this number, with kinds that the number draws.
 pub fn mixed_seed(number: u64) -> u64 {
     assert!(number < MIXED_NUMBERS);

@@ -114,6 +114,11 @@ impl Operators {
                 let mut server = Server::new(self.stage.clone(), id, self.dice.fork());
                 server.resumes = now + self.dice.millis(1..=3_000);
                 server.repute.forget(Memory::Lost);
+                // A newcomer counts as a fault in any case.
+                if self.stage.is_unscripted && self.dice.percent(40) {
+                    server.lie_unscripted();
+                    judge.tally.saw(Seen::LyingNewcomers, true);
+                }
                 servers.push(server);
             }
         }

@@ -45,6 +45,8 @@ pub struct Stage {
     /// Whether a director changes its clock.
     pub is_directed: bool,
     pub has_reports: bool,
+    /// Whether its liars know no script.
+    pub is_unscripted: bool,
     /// Otherwise servers have a second store, and keep no more history than they must.
     pub has_defaults: bool,
     /// The least weight of a block that is sketched, if that is not the product's.
@@ -58,7 +60,7 @@ impl Stage {
     /// For a fork, servers 0 to f sit together in region 0's group and in no other.
     pub fn draw(
         dice: &mut Dice,
-        (plot, chains): (Plot, Chains),
+        (plot, chains, is_unscripted): (Plot, Chains, bool),
         (has_town, is_crowded, has_bets): (bool, bool, bool),
         is_directed: bool,
         (spares, changes_agencies, has_standbys): (usize, bool, bool),
@@ -68,6 +70,7 @@ impl Stage {
         let collusion = plot == Plot::Fork;
         let f: u8 = match dice.roll(0..100) {
             _ if plot == Plot::Stalls => 1,
+            0..20 if is_unscripted => 2,
             0..2 => 3,
             2..10 => 2,
             _ => 1,
@@ -215,6 +218,7 @@ impl Stage {
             has_town,
             is_directed,
             has_reports,
+            is_unscripted,
             has_defaults: false,
             sketch_bytes: None,
             segment_bytes: dice.among([32, 64, 128, 256]) << 10,
@@ -225,6 +229,10 @@ impl Stage {
     /// When a tick is due, if the world starts on time and nobody changes its clock.
     pub fn due(&self, tick: Tick) -> Moment {
         Moment(PRELUDE_MS * 1_000) + Duration::from_secs(tick.0.into()) / self.world.tick_hz()
+    }
+
+    pub fn has_spares(&self) -> bool {
+        self.hosts.len() > self.charter.edition().servers().len()
     }
 
     pub fn changes_agencies(&self) -> bool {

@@ -9,7 +9,10 @@ use baton_drill::{
 use baton_group::Path;
 use strum::{EnumIter, IntoEnumIterator};
 
-use crate::faults::{Fault, Plot};
+use crate::{
+    faults::{Fault, Plot},
+    unscripted::Deed,
+};
 
 /// Things that happened, as seen from outside the servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
@@ -88,6 +91,7 @@ pub(crate) enum Seen {
     Takeovers,
     BlocksForgedByRetiredKeys,
     ForksForgedByRetiredKeys,
+    LyingNewcomers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,6 +100,9 @@ pub(crate) enum Count {
     Fault(Fault),
     /// Things really forged, delayed or withheld.
     Acts(Lie),
+    /// The same, by liars that know no script.
+    Deeds(Deed),
+    DeedsInPauses,
     /// Forgeries that an honest receiver refused for the right reason, by check and by defect.
     Refused(Check),
     RefusedDefect(Defect),
@@ -108,6 +115,8 @@ impl Count {
         (Plot::iter().map(Self::Plot))
             .chain(Fault::iter().map(Self::Fault))
             .chain(Lie::iter().map(Self::Acts))
+            .chain(Deed::iter().map(Self::Deeds))
+            .chain([Self::DeedsInPauses])
             .chain(Check::iter().map(Self::Refused))
             .chain(Defect::iter().map(Self::RefusedDefect))
             .chain(Path::iter().map(Self::Path))
@@ -121,6 +130,8 @@ impl fmt::Display for Count {
             Self::Plot(plot) => write!(f, "plot.{plot:?}"),
             Self::Fault(fault) => write!(f, "fault.{fault:?}"),
             Self::Acts(lie) => write!(f, "lie.{lie:?}"),
+            Self::Deeds(deed) => write!(f, "unscripted.{deed:?}"),
+            Self::DeedsInPauses => write!(f, "unscripted.InPauses"),
             Self::Refused(check) => write!(f, "refused.{check:?}"),
             Self::RefusedDefect(defect) => write!(f, "refused.certificate.{defect:?}"),
             Self::Path(path) => write!(f, "path.{path:?}"),

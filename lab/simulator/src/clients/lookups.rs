@@ -7,7 +7,6 @@ use baton_client::{
 };
 use baton_protocol::*;
 
-use super::PATIENCE;
 use crate::{
     judge::{Failure, Judge, require},
     tally::Seen,
@@ -15,6 +14,7 @@ use crate::{
 
 #[derive(Default)]
 pub struct Lookups {
+    patience: Duration,
     /// By the snapshot that is to bear them out.
     counts: BTreeMap<Ticket, RegionCounts>,
     /// The entity that a search must find, and its owner.
@@ -26,6 +26,10 @@ pub struct Lookups {
 }
 
 impl Lookups {
+    pub fn new(patience: Duration) -> Self {
+        Self { patience, ..Self::default() }
+    }
+
     pub fn on_news(
         &mut self,
         (now, session): (Now, &mut Session),
@@ -70,7 +74,7 @@ impl Lookups {
         let regions = Vec::from_iter(session.world().region_ids());
         let ticks = Vec::from_iter(regions.iter().map(|it| Some(counts.0.get(it)?.tick)));
         if ticks.iter().all(|tick| tick.is_some() && *tick == ticks[0])
-            && let Ok(ticket) = session.snapshot(now, &regions, ticks[0], PATIENCE)
+            && let Ok(ticket) = session.snapshot(now, &regions, ticks[0], self.patience)
         {
             self.counts.insert(ticket, counts.clone());
         }

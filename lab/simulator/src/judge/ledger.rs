@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::{
-    ClockEntry, ClockMotion, Decision, Hash, Hashable, Hashed, Height, Moment, RegionId, Tick,
-    World,
+    ClockChange, ClockEntry, ClockMotion, Decision, Hash, Hashable, Hashed, Height, Moment,
+    RegionId, Tick, World,
 };
 
 use super::{Failure, clock::CLOCK_ERROR, require};
@@ -15,6 +15,9 @@ use crate::{Tally, clock::unix_us, dice::ms, tally::Seen};
 const TIME_TOLERANCE: Duration = ms(5_000);
 /// How late a healthy council may renew the lease, with all its liars proposing first.
 const RENEWAL_LATE_MAX: Duration = ms(3_000);
+
+/// How long an entry may take to reach every honest server of a calm world.
+const SPREADS_WITHIN: Duration = ms(200);
 
 pub struct Ledger {
     world: Arc<World>,
@@ -29,6 +32,8 @@ pub struct Ledger {
     final_ticks: BTreeMap<u64, Tick>,
     /// The most by which any server's clock has been wrong so far.
     pub skew: Duration,
+    /// A change of a running clock came too late for every region to hear of it in time.
+    pub has_late_change: bool,
     pub tally: Tally,
 }
 
@@ -36,7 +41,17 @@ impl Ledger {
     pub fn new(world: Arc<World>) -> Self {
         let entries = BTreeMap::from([(Height(0), (world.first_entry().clone(), Moment(0)))]);
         let (decisions, motions, told, final_ticks, skew, tally) = Default::default();
-        Self { world, entries, decisions, motions, told, final_ticks, skew, tally }
+        Self {
+            world,
+            entries,
+            decisions,
+            motions,
+            told,
+            final_ticks,
+            skew,
+            has_late_change: false,
+            tally,
+        }
     }
 
     pub fn newest(&self) -> &ClockEntry {
@@ -45,6 +60,10 @@ impl Ledger {
 
     pub fn note_signed(&mut self, motion: ClockMotion) {
         self.motions.insert(motion.hash(), motion);
+    }
+
+    pub fn has_signed(&self, number: u64) -> bool {
+        self.motions.values().any(|it| it.number == number)
     }
 
     pub fn note_told(&mut self, motion: ClockMotion, is_carried: bool) {
@@ -70,6 +89,12 @@ impl Ledger {
         tracing::debug!(entry = ?**entry);
         self.check_time(now, entry)?;
         self.check_decision(entry)?;
+        let is_new = self.newest().motions < entry.motions;
+        let decided = entry.decision.filter(|_| is_new).map(|it| self.motions[&it.motion]);
+        self.has_late_change |= decided.is_some_and(|it| {
+            matches!(it.change, ClockChange::Pause | ClockChange::Speed(_))
+                && it.at_us < unix_us(now + SPREADS_WITHIN)
+        });
         let (before, _) = self.entries.range(..height).next_back().expect("the first is known").1;
         self.check_step(before, entry)?;
         if let Some((_, (after, _))) = self.entries.range(height..).next() {
@@ -200,7 +225,7 @@ fn leaps(entry: &ClockEntry) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::{Agenda, Charter, ClockChange, ScheduleError, testing::Fixture};
+    use baton_protocol::{Agenda, Charter, ScheduleError, testing::Fixture};
 
     use super::*;
 

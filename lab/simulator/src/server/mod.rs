@@ -35,6 +35,7 @@ use crate::{
     network::{HostState, Network, Outbox},
     stage::Stage,
     tally::{Count, Seen},
+    unscripted::UnscriptedLiar,
 };
 
 /// What a turn takes, apart from its syncs.
@@ -52,6 +53,7 @@ pub const JUNK_BYTES: usize = 8 << 10;
 pub enum Role {
     Honest,
     Liar(LieOrder),
+    Unscripted,
     /// With the second twin's disk.
     Twins(Sides, Arc<SimulatedDisk>),
 }
@@ -59,6 +61,7 @@ pub enum Role {
 enum Process {
     Honest(Box<Node>),
     Liar(Box<Liar>),
+    Unscripted(Box<UnscriptedLiar>),
     Twins(Box<Twins>),
 }
 
@@ -67,6 +70,7 @@ impl Process {
         match self {
             Self::Honest(node) => &mut **node,
             Self::Liar(liar) => &mut **liar,
+            Self::Unscripted(liar) => &mut **liar,
             Self::Twins(twins) => &mut **twins,
         }
     }
@@ -283,6 +287,9 @@ impl Server {
 
     /// Counts its acts, notes its forgeries, and sends what its agency's client has to say.
     fn attend_to_liar(&mut self, network: &mut Network) {
+        if let Some(Process::Unscripted(liar)) = &mut self.process {
+            self.tally += &liar.take_tally();
+        }
         let besides = self.lie_besides();
         let (Some(Process::Liar(liar)), Role::Liar(order)) = (&mut self.process, &self.role) else {
             return;
@@ -342,6 +349,13 @@ impl Server {
                 let node = node(&self.disk, self.counter.clone())?;
                 self.liar(node, order)
             }
+            Role::Unscripted => {
+                let node = node(&self.disk, self.counter.clone())?;
+                let key = self.stage.server_keys[self.id.index()].clone();
+                let (now, has_pauses) = (self.clock.read(now).steady, self.stage.is_directed);
+                let liar = UnscriptedLiar::new(node, key, now, has_pauses, self.dice.fork());
+                Process::Unscripted(Box::new(liar))
+            }
             Role::Twins(sides, second) => {
                 let nodes = [
                     node(&self.disk, self.counter.clone())?,
@@ -388,6 +402,13 @@ impl Server {
         }
         self.repute.has_besieged |= order.how.is_siege();
         (self.role, self.repute.has_lied) = (Role::Liar(order), true);
+    }
+
+    /// Call it before the server first starts.
+    pub fn lie_unscripted(&mut self) {
+        tracing::info!(server = %self.id, "lying with no script");
+        (self.role, self.repute.has_lied) = (Role::Unscripted, true);
+        self.repute.has_unlogged_votes = true;
     }
 
     /// Ends the process, if there is one, and starts another after `downtime`.

@@ -19,8 +19,8 @@ pub struct Repute {
     pub memory: Memory,
     /// For good: once a server has lied, nothing more is demanded of it.
     pub has_lied: bool,
-    /// It has run as twins, and keeps the disk of only one.
-    pub was_twin: bool,
+    /// It has signed what its disk lacks: as the second of twins, or as a liar that knows no script.
+    pub has_unlogged_votes: bool,
     /// Its agency has sent commands that no client of the run knows of.
     pub has_besieged: bool,
     was_stale: bool,
