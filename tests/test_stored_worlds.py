@@ -69,4 +69,4 @@ def test_an_old_disk_is_refused_and_a_check_changes_nothing(tmp_path):
 def test_a_branch_of_an_old_world_has_the_present_format(tmp_path):
     with unpacked("format-8/branch", tmp_path) as world:
         world.branches_at()
-        assert "format = 11\n" in (world.scratch / "again" / "world.toml").read_text()
+        assert "format = 12\n" in (world.scratch / "again" / "world.toml").read_text()

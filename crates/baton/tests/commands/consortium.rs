@@ -93,7 +93,8 @@ fn a_server_that_never_starts_holds_up_no_later_change_and_its_claim_voids_one_t
     let admission = agree(&shell, "admit fire/parks.card.toml", &["fire", "health", "roads"]);
     shell.ends_with(1, "amend status -w parks");
     let quota = agree(&shell, "quota fire --entities-max 9", &["fire", "health"]);
-    shell.ok(&format!("amend approve {} -w roads", quota["id"].as_str().unwrap()));
+    let approval = format!("amend approve {} -w roads", quota["id"].as_str().unwrap());
+    assert!(shell.start(&approval).wait().success());
     await_whole(&shell, "parks", 2);
 
     let does = admission["does"].to_string();
