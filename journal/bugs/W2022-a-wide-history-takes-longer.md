@@ -1,18 +1,18 @@
-# W2022. The witness gave a new disk 20 s to fetch the history of 33 regions
+# W2022. A new disk in a wide world took over 20 s to fetch its history
 
 **State:** fixed
 
-**Found by.** Seed 151002, one of the first two with faults in the world of 66 regions.
+**Found by.** The witness's seed 151002, one of the first two with faults in the world of 66 regions.
 
 **How it showed.** It reported promise 30 broken, since a server with an empty disk said `ok` after 26 s.
 
-**Cause.** Staged with no other fault, on a busy machine, such a server voted in all of its regions after 2.7 s, and said `ok` after 30 s. Between those it fetched about 18,000 blocks, 32 at a time, and the pauses alone take 11 s.
-`operating.md` allows a minute or two for that. The bound of 20 s was made for worlds of six regions, as in [W40](W40-witness-hurried-a-history.md).
+**Cause.** The server voted after 3 s, and then fetched its history with one request under way for all of its regions. Each brought 32 blocks, and was followed by a pause of 20 ms. So the time grew with regions times ticks times the round trip.
 
-**Fix.** In the wide world, a wait does not count up to two minutes in which every server votes and one is `restoring`. Voting is still due within 20 s. Smaller worlds keep their bound.
+**The first answer was to give the witness 120 s more** in the wide world. That broke the rule for fault tests, and is undone: the bound is 20 s in every world again.
 
-**Cost.** In the wide world, another delay that overlaps with a server's restoring is not timed. The round `empty_disk_in_a_pause` keeps its own 20 s, so it can still report this.
+**Fix.** While answers are short, up to eight regions ask at once, 5 ms apart. Long answers still come one at a time, so a link carries no more than before.
+With 66 regions on eight servers at speed 5, and a full history, an empty disk said `ok` after 10.3 s, where it took 20.3. That is one run each, side by side on a busy machine.
 
-**Tests.** The seed was not run again, and a new one with empty disks was. No second reader has checked this change yet.
+**Cost.** A restoring server checks up to 6,400 certificates a second, where it checked 1,600, for a shorter time.
 
-**A second reading.** The allowance is the manual's own, and applies only while every server votes and one is fetching history. The small worlds, which are all that existed before, keep their 20 s.
+**Tests.** `regions_share_their_round_trips_unless_their_answers_are_long`, and the seed, whose runs are in [the outside runs](../outside-runs.md).

@@ -9,8 +9,6 @@ from .world import OUTAGE_S
 
 SLOW_S = 20  # "within seconds", with room for a busy machine
 STUCK_S = 60
-HISTORY_S = 120  # operating.md gives a new disk "a minute or two" to say `ok`
-SMALL_REGIONS_MAX = 6  # so few regions' history must come within `SLOW_S` all the same
 
 
 class Stuck(Exception):
@@ -111,13 +109,8 @@ class Stage:
         """Gives the first true result of `attempt`. Only the time after the disturbance has ended
         counts.
         """
-        since = asked = time.monotonic()
-        history_s = HISTORY_S if len(self.world.regions) > SMALL_REGIONS_MAX else 0
+        since = time.monotonic()
         while not (result := attempt()):
-            if history_s > 0 and self.lacks_only_history():
-                spent = time.monotonic() - asked
-                since, history_s = since + spent, history_s - spent
-            asked = time.monotonic()
             if not self.calm.is_set() or self.set_the_clock_going(despite_a_pause=not in_a_pause):
                 since = time.monotonic()
             elif time.monotonic() - since > STUCK_S:
@@ -131,11 +124,6 @@ class Stage:
                 30, f"{what} took {time.monotonic() - since:.0f} s after the faults ended"
             )
         return result
-
-    def lacks_only_history(self) -> bool:
-        """Whether every server votes in all of its regions, and one is fetching older blocks."""
-        each = [it.standings() for it in self.world.servers]
-        return all(each) and set().union(*each) - {"voting"} == {"restoring"}
 
     def set_the_clock_going(self, despite_a_pause):
         """If an outage or a pause has stopped the world, the operators let it go on."""

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use baton_protocol::testing::{Fixture, chunk_of};
 
@@ -6,7 +6,7 @@ use super::*;
 use crate::{
     PeerFrame, SEGMENT_BYTES,
     testing::MemoryDisk,
-    tuning::backfill::{DOUBTFUL_AFTER, HOPELESS_AFTER},
+    tuning::backfill::{DOUBTFUL_AFTER, HOPELESS_AFTER, PAUSE, REST},
 };
 
 const WEST: RegionId = RegionId(0);
@@ -238,4 +238,32 @@ fn a_liar_cannot_make_a_mate_pay_for_a_whole_block_with_each_piece() {
     assert!(reads(1, TIP, 0) > Some(0));
     assert_eq!(reads(2, TIP + 1, 0), None);
     assert_eq!(reads(1, TIP, CHUNK_BYTES_MAX), Some(0));
+}
+
+/// How long a disk takes to fetch the blocks of both regions from mates that are so far away, and the most
+/// requests that were then under way at once.
+fn time_to_fetch(block_bytes: usize, round_trip: Duration) -> (Duration, usize) {
+    let (mut rig, mut asked, mut most) = (Rig::new(block_bytes), VecDeque::new(), 0);
+    let lacks_blocks = |rig: &Rig, it| matches!(rig.store.history().gap(it), Some(Gap::Below(_)));
+    loop {
+        let ready = Vec::from_iter([WEST, EAST].into_iter().filter(|it| lacks_blocks(&rig, *it)));
+        if ready.is_empty() {
+            return (Duration::from_micros(rig.now.0), most);
+        }
+        assert!(rig.now < Moment(0) + 100 * round_trip, "the history does not come");
+        asked.extend(rig.ask(Duration::from_millis(1), &ready).map(|it| (rig.now, it)));
+        most = most.max(asked.len());
+        if let Some((_, (mate, region))) = asked.pop_front_if(|it| it.0 + round_trip <= rig.now) {
+            rig.answer(mate, region, BLOCKS);
+        }
+    }
+}
+
+#[test]
+fn regions_share_their_round_trips_unless_their_answers_are_long() {
+    let round_trip = Duration::from_millis(200);
+    let requests_each = (TIP as usize).div_ceil(BLOCKS) as u32;
+    let (time, most) = time_to_fetch(10, round_trip);
+    assert!(time < (requests_each + 2) * round_trip && most == 2, "{time:?}, {most}");
+    assert_eq!(time_to_fetch(BYTES / BLOCKS / 2, round_trip).1, 1);
 }
