@@ -161,7 +161,7 @@ class StoredWorld:
         }
 
     def clock(self):
-        return pick(self.json("clock"), "state tick exercise_s speed signers")
+        return pick(self.json("clock"), "state tick exercise_s speed signers auto_resume")
 
     def snapshot(self, *args):
         found = self.json("snapshot", *args)
