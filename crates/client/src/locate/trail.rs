@@ -23,10 +23,9 @@ pub(super) struct Trail {
 impl Trail {
     pub fn add(&mut self, server: ServerId, sighting: Sighting, world: &World) {
         let agrees = |s: &Sighting| Sighting { tick: sighting.tick, ..*s } == sighting;
-        let own = self.sightings.iter().filter(|(by, _)| *by == server);
         if world.edition().seat_of(sighting.region, server).is_none()
-            || own.clone().count() >= SIGHTINGS_PER_ID_MAX
-            || own.clone().any(|(_, seen)| agrees(seen))
+            || self.sightings.iter().any(|(by, seen)| *by == server && agrees(seen))
+            || !self.make_room(server, sighting)
         {
             return;
         }
@@ -43,6 +42,22 @@ impl Trail {
                 self.agreed.push(Agreed { sighting, at_least, at_most });
             }
         }
+    }
+
+    /// Says whether the server's next sighting is kept. Each region that a traveller has passed remembers
+    /// its release, so the oldest of those gives way.
+    fn make_room(&mut self, server: ServerId, next: Sighting) -> bool {
+        let own = self.sightings.iter().enumerate().filter(|(_, (by, _))| *by == server);
+        if own.clone().count() < SIGHTINGS_PER_ID_MAX {
+            return true;
+        }
+        let hops = |it: Sighting| match it.presence {
+            Presence::Released { hops, .. } => Some(hops),
+            _ => None,
+        };
+        let releases = own.filter_map(|(index, (_, seen))| Some((hops(*seen)?, index)));
+        let oldest = releases.min().filter(|(oldest, _)| hops(next).is_none_or(|it| *oldest < it));
+        oldest.map(|(_, index)| self.sightings.remove(index)).is_some()
     }
 
     /// The newest sighting. But a retirement may be that of a forgery, so it gives way to a rival.

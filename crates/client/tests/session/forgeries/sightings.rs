@@ -50,6 +50,18 @@ fn only_so_many_sightings_of_one_entity_are_kept_from_one_server() {
     }
 }
 
+/// A server answers for each of its regions, in their order and not in the traveller's.
+#[test]
+fn a_long_trail_of_releases_does_not_hide_its_end() {
+    let left = |hops| Sighting { presence: Presence::Released { hops, to: MIDDLE }, ..HERE };
+    let ends = [Presence::Live { hops: 20 }, left(20).presence, Presence::Retired];
+    for (presence, position) in ends.into_iter().flat_map(|it| [0, 9, 20].map(|at| (it, at))) {
+        let (end, mut trail) = (Sighting { presence, ..HERE }, Vec::from_iter((0..20).map(left)));
+        trail.insert(position, end);
+        assert_eq!(search(&[(1, saw(&trail)), (2, saw(&trail))]), Ok(end));
+    }
+}
+
 #[test]
 fn a_liar_cannot_postdate_a_true_sighting() {
     let late = saw(&[Sighting { tick: Tick::NEVER, ..HERE }]);
