@@ -219,7 +219,7 @@ impl Reporter {
         }
         let Self { world, tracks, batches, .. } = self;
         for slot in tracks.slots() {
-            tracks.change(slot, world, |track| track.wishes.give_up(is_given_up, batches));
+            tracks.change(slot, world, |track| track.give_up(is_given_up, time.tick, batches));
         }
     }
 

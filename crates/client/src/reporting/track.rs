@@ -186,6 +186,21 @@ impl Track {
         self.wishes.add(wish);
     }
 
+    /// Forgets what was dated in ticks that will come round again.
+    pub fn give_up(
+        &mut self,
+        is_meant: impl Fn(Tick) -> bool + Copy,
+        now: Tick,
+        batches: &mut Batches,
+    ) {
+        self.wishes.give_up(is_meant, batches);
+        if is_meant(self.removed_until.minus(1)) {
+            let applied = self.reached.filter(|it| it.is_removal).map(|it| it.tick);
+            let kept = self.wishes.last_removal().max(applied).map_or(Tick(0), Tick::next);
+            self.removed_until = self.removed_until.min(now).max(kept);
+        }
+    }
+
     pub fn home(&self, world: &World) -> RegionId {
         self.digest.home(world.regions().len())
     }

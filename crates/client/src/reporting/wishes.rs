@@ -143,6 +143,10 @@ impl Wishes {
         Some((Spawn { at, ..founder.statement.birth()?.0 }, report))
     }
 
+    pub fn last_removal(&self) -> Option<Tick> {
+        self.all.iter().filter_map(Wish::rank).filter(|it| it.is_removal).map(|it| it.tick).max()
+    }
+
     pub fn add(&mut self, wish: Wish) {
         self.all.push(wish);
         self.lengthen_turn();

@@ -364,6 +364,32 @@ fn an_abandoned_retirement_that_applies_late_does_not_swallow_a_later_report() {
     }
 }
 
+/// The ticks of the removal come round again, and it accounts for none of them.
+#[test]
+fn a_removal_from_an_outage_lets_no_abandoned_retirement_swallow_a_later_report() {
+    let mut bench = bench();
+    bench.report([parked("a", 10, bench.tick())]);
+    bench.groups.iter_mut().for_each(|group| group.is_stalled = true);
+    let stopped = bench.group(WEST).region.tip().tick;
+    bench.run_ms(4_000);
+    report_undated(&mut bench, |now| removal("a", now));
+    let interrupted = ClockState { certified: None, interrupted_at: Some(stopped) };
+    say(&mut bench, 0..4, &interrupted);
+    bench.run_ms(2_000);
+    let resumed =
+        bench.fixture.clock_after(&interrupted, ClockChange::Resume(None), bench.now().unix_us);
+    bench.go_back_to(stopped);
+    say(&mut bench, 0..4, &resumed);
+    bench.groups.iter_mut().for_each(|group| group.is_stalled = false);
+    bench.run_ticks(5);
+    bench.group(WEST).holds_lists_ms = 500;
+    let id = bench.send(Order::Entity(FIRST, Action::Retire)).id;
+    bench.run_until(|it| it.groups[WEST.index()].waiting() > 0);
+    bench.ask(|session, _| session.abandon(id));
+    assert_eq!(counts(bench.report([parked("a", 150, bench.tick())])), [1, 0, 0]);
+    assert_eq!((bench.answer_to(id), bench.owners()), (Ok(Some(FIRST)), vec![MIDDLE]));
+}
+
 fn report_undated(bench: &mut Bench, row: impl FnOnce(Tick) -> KeyRow) -> Tally {
     let (called, timeout) = (bench.tick(), Duration::from_secs(8));
     let terms = bench.undated(called, timeout);
