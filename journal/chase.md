@@ -1,4 +1,4 @@
-# One rule for the chase: tried, and taken out again
+# The chase: one rule was taken out again, and the guesses got proofs
 
 **Problem.** [Catching an entity that keeps crossing](one-copy.md#catching-an-entity-that-keeps-crossing) rests on guesses: its way in, its lap, and when to call a wait off.
 They bred M221, G205, O21, G301 and G302, and [O31](bugs/O31-a-late-client-never-catches-a-circling-entity.md) is open.
@@ -29,3 +29,33 @@ The third change is the first suspect, though that run also had a newer `group` 
 ## What was learnt
 
 Most long waits, and O31, have one cause. A copy that comes just after its entity waits beside it for a whole lap, because a region does not keep from where an entity came.
+
+## What answers prove
+
+The guesses stayed, and format 12 gave them what they lacked. That mends [G163](bugs/G163-free-for-only-a-moment.md), [G1001](bugs/G1001-a-refused-rider-is-missed.md), [G1103](bugs/G1103-a-far-command-misses-a-shuttling-rider.md) and most of [G303](bugs/G303-a-backlog-on-a-tiny-budget.md).
+No message changed, and a command still has one copy outstanding.
+
+1. **A copy waits for its list's whole life,** unless it is called off. A shorter wait could end before a late list was played, and so miss an entity that was there. That is what broke the outsider's C4 in the first fix of G1001.
+2. **The chase does not lapse while a release is open.**
+3. **An answer shows a move that no notice has.** From the region in which the entity was last live, `Missed`, `NotHere` and `Awaited` each say that it has left. After two moves, copies wait where it was last seen.
+4. **A return with no notice is a refusal.** That is `Missed` where it was live before the pin, or a search that finds it back in the source of its release.
+5. **A refused entity is awaited for 200 ticks,** where it was 32. `Awaited` starts a search, and the wait is called off when the entity is seen elsewhere.
+
+| tried | result |
+| --- | --- |
+| "after two misses, always wait", with no guesses | at most 800 ticks in 15 cases, but six tests and two seeds failed |
+| 2 and half of 4, with `Missed` as the only proof of a move | all 15 cases were answered, the worst in 1,900 ticks |
+| all five | a rider on a shuttle takes at most 377 ticks in ten other cases |
+
+On the least budget, lists were also made longer. These are the median recoveries of G303's seeds with all five rules, in eight takes each. The first seed's lists hold two commands in any case.
+
+| least size of a full list | 3000085008001 | 3000503100317 | 3000503100461 |
+| --- | --- | --- | --- |
+| 128 bytes, as before | 90 s | 136 s | 58 s |
+| 512, which was chosen | 90 s | 110 s | 51 s |
+| 1,024 | 90 s | 108 s | 47 s |
+
+A list of 1,024 bytes takes that budget about 70 ticks, so a second client's list would often expire behind it.
+
+**Cost.** More copies wait. Each is about ten bytes longer, takes a forgery that comes in ([A21](bugs/A21-an-id-that-two-entities-have.md)), and holds its command if its region halts ([K45](bugs/K45-a-command-waits-for-its-copy.md)).
+An entity that never comes back, and stays for less than a round trip, still outruns any single copy.

@@ -1,6 +1,6 @@
 # G1001. A command misses the rider of a vehicle that a closed border keeps refusing
 
-**State:** open
+**State:** fixed
 
 **Found by.** Two testers of the core, on real processes.
 
@@ -17,4 +17,9 @@ A notice of such riders would treat them as their vehicle is, but summaries are 
 On real processes all 18 commands then applied, in under 1.3 s. But if the source halted just after the border had opened, 1 to 3 riders of 12 had a command end as `unknown`, where none did before.
 And the outsider broke C4 in one run of four: under siege, 16 copies were `Missed` for an entity that had long been live in their region. By reading, such copies went on being sent to wait after the chase was over, and came after their `until`. That was not traced.
 
-**Tests.** `the_rider_of_such_a_vehicle_is_commanded_in_time` is expected to fail.
+**Fix.** Those two proofs are back, [with what they lacked](../chase.md#what-answers-prove). A copy now waits for its list's whole life, so none comes after its `until`.
+A copy that is `Awaited` where its entity was thought to be starts a search, and the wait is called off once the entity is seen elsewhere.
+
+**Cost.** If the source halts between the border's opening and that call, the rider's command waits for it, as its vehicle's does ([K45](K45-a-command-waits-for-its-copy.md)).
+
+**Tests.** `the_rider_of_such_a_vehicle_is_commanded_in_time` was expected to fail, and passes. `a_copy_that_waits_for_a_rider_is_called_off_when_its_border_opens` guards the cost.

@@ -1,8 +1,10 @@
 # G163. Under overload, a command can miss an entity that crosses again as soon as it arrives
 
-**State:** fixed in part
+**State:** fixed
 
-**Since format 9.** A command has [one copy outstanding](../one-copy.md), which after two missed crossings waits in the region for its entity. It is then applied at the entity's next arrival there, if that is within 70 ticks of its last crossing. Handoffs that take longer than that can still be missed. The rest of this file is of format 8.
+**Since format 12.** The chase [does not lapse while a release is open](../chase.md#what-answers-prove), and each wait that runs out is followed by another.
+
+**In formats 9 to 11.** A command has [one copy outstanding](../one-copy.md), which after two missed crossings waits in the region for its entity. It is then applied at the entity's next arrival there, if that is within 70 ticks of its last crossing. Handoffs that take longer than that can still be missed. The rest of this file is of format 8.
 
 **Found by.** The witness, and then the outsider.
 
@@ -20,4 +22,4 @@ The blocks of seed 16101 do: for 100 ticks on end, every try was told that the v
 
 **Cost.** None.
 
-**Tests.** `an_entity_that_is_free_for_only_a_moment_between_slow_handoffs_is_commanded_in_time` passes since format 9. `an_entity_whose_handoffs_outlast_a_copys_wait_is_commanded_in_time` is expected to fail.
+**Tests.** `an_entity_that_is_free_for_only_a_moment_between_slow_handoffs_is_commanded_in_time` passes since format 9. `an_entity_whose_handoffs_outlast_a_copys_wait_is_commanded_in_time` passes since format 12.

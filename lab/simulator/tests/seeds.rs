@@ -470,27 +470,7 @@ fn successors_claim_their_seats_in_storms() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    let seeds = ONCE_FAILED.iter().copied().filter(|seed| *seed != MEETS_G303);
-    assert_eq!(pass(seeds).passed, ONCE_FAILED.len() as u64 - 1);
-}
-
-/// One of [`ONCE_FAILED`], which is expected to fail while G303 is open.
-const MEETS_G303: u64 = 3_000_085_008_001;
-
-/// It meets G303 in only some of its takes, and any change to the system gives it other luck. So it may
-/// pass. Once G303 is fixed it must, with the others. The judge names an expiry only if all else holds,
-/// and agency 2 is the one with the tiny budget.
-#[test]
-fn a_seed_whose_backlog_outlasts_its_commands_fails_only_by_known_issue_g303() {
-    match simulate(MEETS_G303, AsDrawn).map_err(|why| why.to_string()) {
-        Ok(passed) => assert!(!passed.was_overloaded),
-        Err(why) => {
-            let has_expired =
-                why.ends_with("of agency 2 was rejected: the command's last valid tick has passed");
-            assert!(why.contains("GoodCommandRejected") && has_expired, "{why}");
-            eprintln!("known issue G303: {why}");
-        }
-    }
+    assert_eq!(pass(ONCE_FAILED.iter().copied()).passed, ONCE_FAILED.len() as u64);
 }
 
 /// Most were found before regions shared chains, and an upgraded or split world still runs so.
@@ -587,12 +567,13 @@ fn commands_catch_an_entity_that_is_refused_at_a_border_again_and_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue G303")]
 fn a_backlog_on_a_tiny_budget_drains_in_twice_the_time_that_it_costs() {
-    for chains in [0, SOLO_SEEDS] {
-        let seeds = [3_000_503_100_317, 3_000_503_100_461].map(|it| chains + it);
-        rule_out("known issue G303", &seeds, "unanswered");
-    }
+    let seeds = [3_000_503_100_317, 3_000_503_100_461].map(|it| [it, SOLO_SEEDS + it]);
+    thread::scope(|scope| {
+        for seed in seeds.into_iter().flatten() {
+            scope.spawn(move || rule_out("G303", &[seed], "unanswered"));
+        }
+    });
 }
 
 #[test]

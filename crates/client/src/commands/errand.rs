@@ -167,11 +167,7 @@ impl Errand {
         {
             let may_go =
                 route.region == region && self.queue.command(number).valid_from <= dates.list;
-            if !may_go
-                || !self
-                    .queue
-                    .send_next(route, dates, self.pursuit.ambush_ends(), |copy| load.offer(copy))
-            {
+            if !may_go || !self.queue.send_next(route, dates, |copy| load.offer(copy)) {
                 return;
             }
         }

@@ -267,7 +267,7 @@ impl Errands {
             && queue.has_outlived_copy(id.number, tick);
         let result = match if is_outlived { Outcome::TryAgain(Obstacle::Busy) } else { outcome } {
             Outcome::TryAgain(Obstacle::Awaited) => {
-                queue.on_awaited(id.number).inspect(|pin| pursuit.on_awaited(*pin, tick));
+                queue.on_awaited(id.number).inspect(|pin| pursuit.on_awaited(region, *pin, tick));
                 return;
             }
             Outcome::TryAgain(Obstacle::Recalled)

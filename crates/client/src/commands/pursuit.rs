@@ -11,8 +11,8 @@ use super::{
 use crate::{
     locate::{Lead, Reach},
     tuning::{
-        AMBUSH_TICKS, CHASE_MOVES, PROBE_SENDS, PROMPT_TRIES, RESTLESS_TICKS, ROUND_TRIPS_PER_STAY,
-        STAYS_PER_LAP,
+        AMBUSH_TICKS, CHASE_MOVES, PROBE_SENDS, PROMPT_TRIES, REBOUND_TICKS, RESTLESS_TICKS,
+        ROUND_TRIPS_PER_STAY,
     },
 };
 
@@ -46,6 +46,8 @@ pub(super) struct Pursuit {
     lap: Lap,
     /// Whether a block has shown its last release, so that we know when that was.
     is_release_dated: bool,
+    /// Whether it has crossed with no notice. Its copies may then wait where it was last seen.
+    has_slipped: bool,
     /// The newest tick in which the queue got somewhere, or was only waiting for its agency's quotas.
     pub progress: Tick,
 }
@@ -79,6 +81,7 @@ impl Pursuit {
             disproved: None,
             lap: Lap::default(),
             is_release_dated: false,
+            has_slipped: false,
             progress,
         }
     }
@@ -105,15 +108,18 @@ impl Pursuit {
 
     /// Whether the entity keeps crossing before a copy can reach it. `played` is a recent tick.
     fn is_chasing(&self, played: Tick) -> bool {
-        // One that has just been refused will soon be again, and a copy that waits for it loses nothing.
-        if self.refusal.is_some() && played.since(self.moved_at) < RESTLESS_TICKS {
+        // An open release ends in an arrival, however long it takes.
+        let quiet_ticks =
+            if self.place.source().is_some() { 0 } else { played.since(self.moved_at) };
+        // One that has been refused will be again, and a copy that waits for it loses nothing.
+        if self.refusal.is_some() && quiet_ticks < REBOUND_TICKS {
             return true;
         }
         let enough = |trip: u32| (trip + 1).saturating_mul(ROUND_TRIPS_PER_STAY);
         let usual = self.trip_ticks.map_or(RESTLESS_TICKS, enough);
         let grown = usual.min(RESTLESS_TICKS).saturating_mul(2_u32.saturating_pow(self.escapes));
         let patience = if self.place.is_live() { grown.min(AMBUSH_TICKS) } else { AMBUSH_TICKS };
-        self.moves >= CHASE_MOVES && played.since(self.moved_at) < patience
+        self.moves >= CHASE_MOVES && quiet_ticks < patience
     }
 
     /// Whether copies that wait by this route still have a prospect.
@@ -126,18 +132,15 @@ impl Pursuit {
         self.is_chasing(played) && is_its_way
     }
 
-    /// The last tick for which a copy should wait, unless the entity crosses again meanwhile.
-    pub fn ambush_ends(&self) -> Tick {
-        let lap = self.stay_ticks.min(RESTLESS_TICKS) * STAYS_PER_LAP;
-        self.moved_at.plus(lap.max(AMBUSH_TICKS))
-    }
-
     /// Where a new run of copies may go in this send.
     pub fn route(&self, send: u64, played: Tick) -> Option<Route> {
         let Place { region, basis, .. } = self.place;
         let way_in = match basis {
-            Basis::Followed { source, .. } => Some(source),
-            _ => self.place.source(),
+            Basis::Followed { source }
+            | Basis::Released { source }
+            | Basis::Crossing { source } => Some(source),
+            Basis::Live => self.has_slipped.then_some(region),
+            Basis::Guess => None,
         };
         let ambush = self.refusal.or(way_in.map(|_| Route { region, awaits: way_in }));
         let pinned = (self.is_located && send >= self.not_before).then_some(Route::to(region));
@@ -195,8 +198,13 @@ impl Pursuit {
             }
             Lead::Live(region, _) if self.holder() == Some(region) => {}
             Lead::Live(region, tick) => {
+                // No notice shows a rider's release or its refusal, so only searches date them.
+                self.is_release_dated |= self.place.source() == Some(region);
                 self.is_located = true;
                 self.on_entry(Place::live(region, tick));
+                if self.has_slipped {
+                    self.moved_at = self.moved_at.max(tick);
+                }
             }
             Lead::Released { source, to, tick } => {
                 self.is_located = false;
@@ -280,8 +288,13 @@ impl Pursuit {
         self.trip_ticks = None;
     }
 
-    pub fn on_awaited(&mut self, pin: Tick, tick: Tick) {
+    pub fn on_awaited(&mut self, region: RegionId, pin: Tick, tick: Tick) {
         self.trip_ticks = Some(tick.since(pin).min(RESTLESS_TICKS));
+        // It has left unseen. A search must tell whether it is coming back.
+        if self.holder() == Some(region) && self.place.tick < tick {
+            self.on_slip(tick);
+            self.on_gone_from(region);
+        }
     }
 
     pub fn on_answer(&mut self, tick: Tick) {
@@ -305,14 +318,28 @@ impl Pursuit {
         let has_left = self.holder() == Some(route.region) && self.place.tick < tick;
         match why {
             Obstacle::Missed if route.awaits.is_some() => {
-                self.moves = 0;
+                if self.place.source().is_some() {
+                    self.is_located = false;
+                } else {
+                    self.moves = 0;
+                    self.refusal.take_if(|it| *it == route);
+                }
                 return;
             }
+            // It has been away and is back. A notice would have shown any arrival but that after a refusal.
+            Obstacle::Missed if has_left && self.place.tick < pin => {
+                self.refusal = self.refusal.or(Some(Route::from_any_side(route.region)));
+                return self.on_slip(tick);
+            }
+            Obstacle::Missed if self.holder() == Some(route.region) => self.on_slip(tick),
             Obstacle::Crossing(to) if is_news || has_left => {
                 self.is_located = false;
                 return self.on_move(self.place.crossing(route.region, to), tick);
             }
             Obstacle::NotHere if is_news => {
+                if has_left {
+                    self.on_slip(tick);
+                }
                 (self.place.basis, self.is_located) = (Basis::Guess, false);
             }
             _ => {}
@@ -327,6 +354,12 @@ impl Pursuit {
         }
     }
 
+    /// An answer shows that it has left a stay whose end no notice has shown, as a rider does.
+    fn on_slip(&mut self, tick: Tick) {
+        self.has_slipped = true;
+        (self.moves, self.moved_at) = (self.moves.saturating_add(1), self.moved_at.max(tick));
+    }
+
     fn on_move(&mut self, place: Place, tick: Tick) {
         if std::mem::take(&mut self.has_given_up) {
             // It may never come that way again, so a pinned copy is tried before the next wait.
@@ -339,7 +372,7 @@ impl Pursuit {
         (self.misses, self.not_before, self.is_release_dated) = (0, 0, false);
         let way_in = Route { region: place.region, awaits: place.source() };
         let way_back = place.source().map(|region| Route { region, awaits: Some(place.region) });
-        if self.refusal != way_back {
+        if self.refusal != way_back && self.refusal != place.source().map(Route::from_any_side) {
             self.forget_refusal();
         }
         self.disproved.take_if(|route| *route == way_in);
@@ -351,7 +384,8 @@ impl Pursuit {
         // The mere word of a release may be of the last lap, or have outrun the notice of this arrival.
         let is_after_release = self.is_release_dated && place.tick > self.moved_at;
         if self.place.source() == Some(place.region) && is_after_release {
-            self.refusal = Some(Route { region: place.region, awaits: Some(self.place.region) });
+            self.refusal
+                .get_or_insert(Route { region: place.region, awaits: Some(self.place.region) });
         } else if self.place.region != place.region || self.place.source().is_some() {
             self.forget_refusal();
         }

@@ -16,9 +16,9 @@ use baton_protocol::*;
 
 use crate::servers::Servers;
 use crate::tuning::{
-    FIRST_WINDOW_BYTES_EACH, FIRST_WINDOW_PARTS, LEAST_WINDOW_PARTS, LISTS_AFTER_LOSS,
-    LISTS_IN_FLIGHT_MAX, LONE_LIST_BYTES, SILENCE_DOUBLINGS_MAX, SILENCE_TICKS, TARGET_WAIT_TICKS,
-    UNEXPLAINED_WAIT_TICKS_MAX, WINDOW_BYTES_LEAST,
+    FIRST_WINDOW_BYTES_EACH, FIRST_WINDOW_PARTS, LEAST_WINDOW_PARTS, LIST_BYTES_LEAST,
+    LISTS_AFTER_LOSS, LISTS_IN_FLIGHT_MAX, LONE_LIST_BYTES, SILENCE_DOUBLINGS_MAX, SILENCE_TICKS,
+    TARGET_WAIT_TICKS, UNEXPLAINED_WAIT_TICKS_MAX, WINDOW_BYTES_LEAST,
 };
 
 /// One list that a block could still take.
@@ -124,7 +124,7 @@ impl Window {
             && self.used_bytes() < self.bytes
             // A replica drops what it is sent while this much of the agency's is waiting.
             && self.flights.iter().map(|it| SignedCommands::footprint_of(it.size)).sum::<usize>() < self.mempool_bytes;
-        if is_open { self.bytes / 2 } else { 0 }
+        if is_open { (self.bytes / 2).max(LIST_BYTES_LEAST) } else { 0 }
     }
 
     fn used_bytes(&self) -> usize {

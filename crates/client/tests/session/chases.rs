@@ -282,9 +282,8 @@ fn an_entity_that_is_free_for_only_a_moment_between_slow_handoffs_is_commanded_i
 }
 
 #[test]
-#[should_panic(expected = "known issue G163")]
 fn an_entity_whose_handoffs_outlast_a_copys_wait_is_commanded_in_time() {
-    command_between_handoffs_of(90, "known issue G163: every wait has ended before it came");
+    command_between_handoffs_of(90, "every wait has ended before it came");
 }
 
 fn command_between_handoffs_of(ticks: u32, failure: &str) {
@@ -308,9 +307,8 @@ fn a_vehicle_that_a_slow_neighbour_keeps_refusing_is_commanded_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue G1001")]
 fn the_rider_of_such_a_vehicle_is_commanded_in_time() {
-    command_between_refusals(EntityId(1), "known issue G1001: no notice says that it is back");
+    command_between_refusals(EntityId(1), "no notice says that it is back");
 }
 
 #[test]
@@ -319,14 +317,15 @@ fn a_distant_client_commands_a_bus_that_shuttles_across_an_open_border() {
 }
 
 #[test]
-#[should_panic(expected = "known issue G1103")]
 fn a_distant_client_commands_the_rider_of_such_a_bus() {
-    command_on_a_shuttle(EntityId(1), "known issue G1103: every copy comes after it has left");
+    command_on_a_shuttle(EntityId(1), "every copy comes after it has left");
 }
 
 /// Entity 1 rides the truck, which stays in each region for less than a round trip.
 fn command_on_a_shuttle(entity: EntityId, failure: &str) {
-    for (stay_ticks, start) in [10, 16].into_iter().flat_map(|n| [200, 207].map(|at| (n, at))) {
+    for (stay_ticks, start) in
+        [4, 10, 16, 24, 32].into_iter().flat_map(|n| [200, 207].map(|at| (n, at)))
+    {
         let person = Entity { kind: Kind::Person, ..vehicle(99, 1, Plan::Stop) };
         let both = vec![vehicle(99, 10, Plan::Stop), person];
         let mut bench = Bench::new(row(2, both, |_| {})).at_speed_10();
@@ -339,19 +338,49 @@ fn command_on_a_shuttle(entity: EntityId, failure: &str) {
         bench.uplink_ms = 150;
         bench.run_ticks(start);
         let id = bench.send(set(entity)).id;
-        bench.run_ticks(2_000);
+        bench.run_ticks(600);
         assert!(bench.answers().any(|it| it.id == id && it.result.is_ok()), "{failure}");
     }
 }
 
+/// No notice shows the rider leave, or arrive where its client looks for it.
+#[test]
+fn a_copy_that_waits_for_a_rider_is_called_off_when_its_border_opens() {
+    let mut waited = 0;
+    for ticks in 60..110 {
+        let mut bench = at_a_closed_border();
+        bench.uplink_ms = 300;
+        let mut ids = Vec::new();
+        for tick in 0..ticks + 100 {
+            if tick == ticks {
+                meddle(&mut bench, Order::Close { region: MIDDLE, kinds: Kinds::default() });
+            }
+            ids.push(bench.send(set(EntityId(1))).id);
+            bench.run_ticks(1);
+        }
+        assert!(bench.finish() < 30, "the border opened after {ticks} ticks");
+        assert_eq!(applied_for(&bench, ids[0].client)[2..], ids);
+        let mut copies =
+            lists(&bench).into_iter().filter(|it| it.region == WEST).flat_map(|it| &it.list);
+        waited += usize::from(copies.any(|it| matches!(it.order, Order::Awaiting { .. })));
+    }
+    assert!(waited > 0, "no copy has waited in the west");
+}
+
+/// Entity 1 rides the truck, which the middle refuses.
+fn at_a_closed_border() -> Bench {
+    let person = Entity { kind: Kind::Person, ..vehicle(50, 1, Plan::Stop) };
+    let both = vec![vehicle(50, 20, Plan::Goto(at(150))), person];
+    let mut bench = Bench::new(row(2, both, |_| {}));
+    bench.send(Order::Close { region: MIDDLE, kinds: Kinds::from_iter([Kind::Vehicle]) });
+    bench.send(Order::Entity(EntityId(1), Action::Board { vehicle: TRUCK }));
+    bench.finish();
+    bench
+}
+
 fn command_between_refusals(entity: EntityId, failure: &str) {
     for start in (100..200).step_by(10) {
-        let person = Entity { kind: Kind::Person, ..vehicle(50, 1, Plan::Stop) };
-        let both = vec![vehicle(50, 20, Plan::Goto(at(150))), person];
-        let mut bench = Bench::new(row(2, both, |_| {}));
-        bench.send(Order::Close { region: MIDDLE, kinds: Kinds::from_iter([Kind::Vehicle]) });
-        bench.send(Order::Entity(EntityId(1), Action::Board { vehicle: TRUCK }));
-        bench.finish();
+        let mut bench = at_a_closed_border();
         (bench.group(MIDDLE).border_ticks, bench.uplink_ms) = (50, 950);
         bench.run_ticks(start);
         let id = bench.send(set(entity)).id;

@@ -45,3 +45,18 @@ fn a_client_that_runs_through_a_lowering_of_its_quotas_sends_no_longer_lists_tha
     });
     assert!(running <= new, "{running:?} commands in a list, against {new:?}");
 }
+
+/// An agency offers many times what its budget pays for, for longer than a command lives.
+#[test]
+#[should_panic(expected = "known issue G303")]
+fn commands_that_have_expired_leave_the_budget_to_those_that_have_not() {
+    let world = row(1, vec![vehicle(50, 0, Plan::Stop)], |charter| {
+        let quotas = &mut charter.agencies[0].quotas;
+        (quotas.command_bytes_per_s, quotas.patch_bytes_per_s) = (1_500, 0);
+    });
+    let mut bench = Bench::with(world, |options| options.validity_ticks = 300);
+    bench.pester(2, 1_200);
+    let late = Vec::from_iter(bench.answers().filter(|it| it.tick > Tick(900)));
+    assert!(!late.is_empty(), "nothing is answered");
+    assert!(late.iter().any(|it| it.result.is_ok()), "known issue G303: all of them expire");
+}
