@@ -28,6 +28,8 @@ These were reasoned, and only the rule above was built.
 **What no rule can do.** Take a program on one machine whose write is delayed, and a program on another that writes meanwhile. If the first is alive and waiting, its write is as good as the other's, and must apply. If it is dead, the second wants it dropped.
 Until the first one's last tick, gateways and regions get the same bytes at the same times in both cases, since the link delays the hang-up too. So only the user can say that one program succeeds another, and waiting 15 s says that. A frozen program is alive, and so the same case.
 
+That argument is wrong: a live caller can be [refused, and ask again](order-of-writes.md).
+
 ## Bounds
 
 - A file with no note is removed by the next writer. So a finished world leaves one small file, or those of programs that were killed in a call.

@@ -17,6 +17,7 @@ pub mod idle;
 pub mod late_init;
 pub mod notices;
 pub mod old_disk;
+pub mod order;
 pub mod overrun;
 pub mod recorders;
 pub mod rejoin;

@@ -13,6 +13,7 @@ mod height;
 mod idle;
 mod notices;
 mod old_disk;
+mod order;
 mod overrun;
 mod recorders;
 mod rejoin;
