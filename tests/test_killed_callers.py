@@ -84,12 +84,12 @@ def start(world, command, **options):
     return child
 
 
-def hold_a_removal(world, gateway, how):
+def hold_a_removal(world, gateway, how, env=None):
     """Gives the link that holds it, its program, and its last tick."""
     link = Link(world.cleanup, int(gateway.address.split(":")[1]))
     words = [f"127.0.0.1:{link.port}", gateway.certificate, gateway.token("command"), how]
     command = [sys.executable, "-c", BLOCKING + REMOVER, *words]
-    child = start(world, command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    child = start(world, command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=env)
     last_tick = int(child.stdout.readline())
     link.size_held = 1
     child.send_signal(signal.SIGUSR1)
@@ -147,6 +147,35 @@ def test_a_call_that_a_living_worker_gave_up_undoes_no_write_of_its_program(make
             world.run("send", "set", truck, "later", "--timeout", PATIENCE_S)
         else:
             ours.send(Set(truck, "later"))
+        assert attributes_after(link, ours, truck) == b"later"
+
+
+def erases_the_truck(issue):
+    return pytest.mark.xfail(strict=True, raises=baton.NotFoundError, reason=f"known issue {issue}")
+
+
+@pytest.mark.parametrize("way", ["same gateway", "other gateway"])
+@pytest.mark.parametrize(
+    "end",
+    [
+        pytest.param("gives up first", marks=erases_the_truck("G1123")),
+        pytest.param("is killed in the call", marks=erases_the_truck("G1800")),
+    ],
+)
+def test_a_killed_program_undoes_no_write_from_another_machine(make_world, tmp_path, end, way):
+    world = make_world("--grid", "1x1")
+    first = world.gateway()
+    with baton.connect((first if way == "same gateway" else world.gateway()).address) as ours:
+        truck = ours.spawn("vehicle", Metres(5, 5), key="truck")
+        elsewhere = {**os.environ, "XDG_STATE_HOME": str(tmp_path / "other machine")}
+        link, child, _ = hold_a_removal(world, first, "alone", elsewhere)
+        if end == "gives up first":
+            child.send_signal(signal.SIGINT)
+            assert child.stdout.readline() == "given up\n"
+        child.kill()
+        child.wait()
+        ours.send(Set(truck, "later"))
+        assert ours.find(truck).attributes == b"later"
         assert attributes_after(link, ours, truck) == b"later"
 
 
