@@ -2,6 +2,7 @@
 
 import json
 import time
+from datetime import datetime
 from xml.etree import ElementTree
 
 from conftest import PATIENCE_S, eventually
@@ -92,3 +93,24 @@ def test_a_watch_that_is_resumed_by_a_plain_tick_begins_with_a_snapshot(gateway)
         last = next(it for it in map(json.loads, lines) if it["cursor"])
     with gateway.open(f"/v1/watch?resume={last['tick']}&world={last['world']}") as lines:
         assert json.loads(lines.readline())["reset"]
+
+
+def test_one_at_the_border_of_a_stale_region_is_stale(make_world):
+    world = make_world("--grid", "2x1", "--servers", 8)
+    gateway = world.gateway()
+    eventually(lambda: not gateway.json("/v1/entities.geojson")["stale"], "both regions")
+    for server in servers_of(world, gateway, 1):
+        server.kill()
+    gateway.spawn("vehicle", 999, 500, speed_mps=20, plan={"goto": {"x_m": 1100, "y_m": 500}})
+
+    def crossing():
+        (truck,) = [it["properties"] for it in gateway.json("/v1/entities.geojson")["features"]]
+        return truck["state"] == "crossing" and truck["stale"]
+
+    def has_expired():
+        with gateway.open("/v1/cot") as text:
+            (marker,) = ElementTree.parse(text).getroot()
+        return datetime.fromisoformat(marker.get("stale")).timestamp() < time.time()
+
+    eventually(crossing, "the feature to be stale")
+    eventually(has_expired, "the marker to be greyed out")

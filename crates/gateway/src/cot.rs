@@ -100,7 +100,11 @@ impl Feed {
         let commanders = commanders(vantage, &present.entities).await?;
         let event = |(seen, commander): (&Seen, AgencyId)| {
             let altitude_m = seen.altitude.map(metres);
-            let entity = api::Entity { altitude_m, ..outgoing::entity(vantage.world(), seen) };
+            let entity = api::Entity {
+                altitude_m,
+                tick: present.vouched_at(seen).0,
+                ..outgoing::entity(vantage.world(), seen)
+            };
             events::entity(
                 vantage.world(),
                 &schedule,

@@ -1,4 +1,5 @@
 //! Listing, drawing and erasing shapes.
 
 mod reading;
+mod version;
 mod writing;

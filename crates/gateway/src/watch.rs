@@ -29,7 +29,7 @@ use poller::Pollers;
 use run::{End, Run};
 use tokio::{
     sync::OwnedSemaphorePermit,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use updates::Updates;
 use wide::WideRun;
@@ -54,6 +54,8 @@ const ALL_REGIONS_MAX: usize = 100_000;
 const ENTITIES_MAX: usize = 10_000_000;
 /// A watch that must begin anew waits this long first, since it may fail again at once.
 const RESTART: Duration = Duration::from_millis(100);
+/// One that has told nothing for so many timeouts, since it keeps beginning anew, ends. One run may take two.
+const SILENT_TIMEOUTS: u32 = 3;
 
 type Stream = BoxStream<'static, Result<api::Update>>;
 
@@ -150,7 +152,10 @@ impl Watch {
         mut now: Present,
         mut resume: Option<Tick>,
     ) -> Result<()> {
+        // How long runs have been breaking before they could tell anything.
+        let mut silence = Duration::ZERO;
         loop {
+            let (began, told) = (Instant::now(), updates.told());
             let ended = if self.is_wide {
                 self.room.take();
                 WideRun::new(&mut self, (time, updates), now).follow().await
@@ -164,8 +169,19 @@ impl Watch {
                 Err(End::Broken) => sleep(RESTART).await,
             }
             let (clock, regions) = (&time.clock, &self.filter.regions);
-            let unheard = |_| Present { tick: clock.beat().time.tick, unheard: regions.clone() };
-            now = clock.present(regions, self.all.timeout).await.unwrap_or_else(unheard);
+            silence =
+                if updates.told() == told { silence + began.elapsed() } else { Duration::ZERO };
+            // To its reader, a watch that says nothing is one of a world that stands still.
+            if silence > SILENT_TIMEOUTS * self.all.timeout {
+                let problem =
+                    "the watch's regions keep failing to load: the gateway's log says why";
+                return Err(Code::Unavailable.because(problem));
+            }
+            now = match clock.present(regions, self.all.timeout).await {
+                Ok(present) => present,
+                Err(error @ baton_client::Error::KeyRetired) => return Err(error.into()),
+                Err(_) => Present { tick: clock.beat().time.tick, unheard: regions.clone() },
+            };
         }
     }
 }

@@ -92,7 +92,9 @@ impl Outlet {
         seen: &Seen,
     ) -> State {
         let Seen { entity, position, velocity: Velocity { x: east, y: north }, .. } = seen;
-        let is_frozen = !time.phase.is_running() || present.is_behind(seen.region, seen.tick);
+        let mut regions = seen.crossing_to.into_iter().chain([seen.region]);
+        let is_frozen =
+            !time.phase.is_running() || regions.any(|it| present.is_behind(it, seen.tick));
         let speed = if is_frozen { 0.0 } else { beat.speed };
         let behind_s = f64::from(beat.tick.since(seen.tick)) / f64::from(world.tick_hz());
         let age_s = beat.age.as_secs_f64() + behind_s / beat.speed;

@@ -9,6 +9,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 
+use super::version;
 use crate::{
     Gateway,
     api::{self, outgoing::agency_name},
@@ -38,7 +39,7 @@ impl Gateway {
         &self,
         request: api::GetShapesRequest,
     ) -> Result<BoxStream<'static, Result<api::Shapes>>> {
-        let (world, known) = (self.world().clone(), request.known);
+        let world = self.world().clone();
         let choice = choice(&world, &request.shapes.unwrap_or_default())?;
         let homes = choice.homes(&world);
         let (tick, kept) = match (request.tick, self.vantage(request.tick, None)) {
@@ -50,21 +51,23 @@ impl Gateway {
             (None, Err(error)) => return Err(error),
         };
         let shapes = self.atlases.of(&world, &kept).await.choose(&choice);
-        // The list has every change from before this tick.
-        let heard = kept.stale.iter().map(|it| it.tick.map_or(0, |tick| tick + 1));
-        let version = heard.fold(tick.next().0, u32::min);
-        let is_new = move |it: &Drawn| it.tick.0 >= known;
+        let version = version::of(&world, tick, &kept);
+        let known = version::known_to(&world, request.known, tick, &kept);
+        let is_new = Arc::new(move |it: &Drawn| {
+            known.get(it.agency.index()).is_none_or(|tick| it.tick >= *tick)
+        });
+        let is_sent = is_new.clone();
         let bytes = move |it: &Arc<Drawn>| {
-            let points = if is_new(it) { it.shape.geometry.points() } else { 0 };
+            let points = if is_sent(it) { it.shape.geometry.points() } else { 0 };
             it.shape.properties_json().len() + POINT_BYTES * points
         };
         let held = shapes.iter().map(|it| size_of::<[f64; 2]>() * it.shape.geometry.points()).sum();
         let mut shapes = shapes.into_iter();
-        let first = api::take_part(&mut shapes, bytes);
-        let rest = iter::repeat_with(move || api::take_part(&mut shapes, bytes));
+        let first = api::take_part(&mut shapes, &bytes);
+        let rest = iter::repeat_with(move || api::take_part(&mut shapes, &bytes));
         let parts = iter::once(first).chain(rest.take_while(|part| !part.is_empty()));
         let parts = stream::iter(parts).then(move |part| {
-            let (world, stale) = (world.clone(), kept.stale.clone());
+            let (world, stale, is_new) = (world.clone(), kept.stale.clone(), is_new.clone());
             heavy(move || {
                 let as_feature =
                     |it: &Arc<Drawn>| feature(it, &agency_name(&world, it.agency), is_new(it));

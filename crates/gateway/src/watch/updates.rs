@@ -1,6 +1,12 @@
 //! What a watch sends, in messages that are small enough.
 
-use std::{sync::Arc, vec};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    vec,
+};
 
 use baton_protocol::{EntityId, Tick, World};
 use tokio::sync::mpsc::Sender;
@@ -26,11 +32,17 @@ pub struct Updates {
     reader: Sender<Result<api::Update, Error>>,
     world: Arc<World>,
     world_id: String,
+    told: AtomicU64,
 }
 
 impl Updates {
     pub fn new(world: Arc<World>, reader: Sender<Result<api::Update, Error>>) -> Self {
-        Self { reader, world_id: world.id().to_string(), world }
+        Self { reader, world_id: world.id().to_string(), world, told: 0.into() }
+    }
+
+    /// How many messages it has sent.
+    pub fn told(&self) -> u64 {
+        self.told.load(Relaxed)
     }
 
     /// Waits for as long as the reader takes.
@@ -64,6 +76,7 @@ impl Updates {
                 uncertain: doubts,
             };
             self.reader.send(Ok(update)).await.map_err(|_| ReaderLeft)?;
+            self.told.fetch_add(1, Relaxed);
             reset = false;
             if !more {
                 return Ok(());

@@ -83,13 +83,13 @@ class Closures:
         self._changes.put(change)
 
     def _ask(self, known: int, agencies: Sequence[str] = ()) -> tuple[int, list[Any]]:
-        """The list's version and its features."""
+        """The tick of the list's version, and its features."""
         line, choice = self._line, encode_choice(Inside(classes=["closure"], agencies=agencies))
         request = GetShapesRequest(shapes=choice, known=known)
         with plainly(line.address):
             parts = list(line.stub.GetShapes(request, metadata=line.metadata))
         features = [json.loads(text) for part in parts for text in part.features]
-        return parts[0].version, features
+        return parts[0].version % 2**32, features
 
     def _follow(self) -> None:
         while not self._is_stopped.is_set():

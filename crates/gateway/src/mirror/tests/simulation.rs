@@ -6,7 +6,7 @@
 use std::{
     ops::Range,
     sync::{
-        Mutex,
+        Mutex, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::*;
 use crate::{
+    error::Code,
     mirror::{Blocks, Mirror, Source},
     watch::{Timekeeper, Watches},
     world_clock::{Beat, WorldClock},
@@ -40,6 +41,8 @@ pub struct Outside {
     /// By region, the times in which it is not heard.
     stalls: Arc<Vec<Vec<Range<u64>>>>,
     dice: Mutex<Dice>,
+    /// Once it is set, every stream of blocks fails so, and for a retired key every roll call.
+    failure: Arc<OnceLock<Error>>,
     /// How many regions' lists have been given.
     pub lists_given: AtomicUsize,
 }
@@ -69,6 +72,7 @@ impl Outside {
             schedule,
             stalls,
             dice: dice.into(),
+            failure: Arc::default(),
             lists_given: 0.into(),
         })
     }
@@ -91,6 +95,9 @@ impl WorldClock for Outside {
         regions: &[RegionId],
         _: Duration,
     ) -> BoxFuture<'static, Result<Present, Error>> {
+        if let Some(Error::KeyRetired) = self.failure.get() {
+            return async { Err(Error::KeyRetired) }.boxed();
+        }
         let is_stalled = |it: &RegionId| {
             self.stalls[it.index()].iter().any(|it| it.contains(&self.blocks.now_ms()))
         };
@@ -143,7 +150,9 @@ impl Source for Outside {
 
     /// One in five ends with an error. The others go silent after the last tick, as in a pause.
     fn blocks(&self, region: RegionId, from: Tick) -> Result<Blocks, Error> {
-        let blocks = self.blocks.blocks(region, from)?;
+        let failure = self.failure.clone();
+        let checked = move |block| failure.get().cloned().map_or(block, Err);
+        let blocks = self.blocks.blocks(region, from)?.map(checked);
         if self.blocks.now_ms() < CALM_MS / 2 && self.roll(0..5) == 0 {
             let failure = futures_util::stream::iter([Err(Error::TimedOut(vec![region]))]);
             return Ok(blocks.take(self.roll(0..150) as usize).chain(failure).boxed());
@@ -261,4 +270,38 @@ fn watchers_have_the_true_owners_whenever_nothing_is_stale_and_catch_up_in_the_e
     let counts =
         [sum(|it| it.exact), sum(|it| it.stale), sum(|it| it.resets), sum(|it| it.resumes)];
     assert!(counts.iter().all(|count| *count > 5), "it tried too little: {counts:?}");
+}
+
+#[test]
+fn a_watch_whose_regions_fail_for_good_ends_or_names_them() {
+    let failures =
+        [(Error::KeyRetired, Code::Forbidden), (Error::NoMemory(RegionId(0)), Code::Unavailable)];
+    for (failure, code) in failures {
+        in_made_up_time(async {
+            let history = Arc::new(play(&mut Dice::seed_from_u64(0)));
+            let outside = Outside::new(&history, Dice::seed_from_u64(0));
+            let time = Timekeeper::new(outside.clone(), TIMEOUT);
+            tokio::spawn(time.clone().keep_time());
+            let watches = Watches::new(Mirror::new(outside.clone()), TIMEOUT);
+            let watch = watches.admit(Filter::all(&history.fixture.world), 100).await.unwrap();
+            let mut updates = watch.follow(&time, None).await.unwrap();
+            updates.next().await.unwrap().unwrap();
+            outside.failure.set(failure).unwrap();
+            let mut stale = Vec::new();
+            loop {
+                match timeout(Duration::from_secs(90), updates.next()).await {
+                    Ok(Some(Ok(update))) => stale = update.stale,
+                    Ok(Some(Err(error))) => break assert_eq!(error.code, code),
+                    // The clock has stopped by now, so a watch that has named every region has no more to say.
+                    _ => {
+                        break assert_eq!(
+                            (code, stale.len()),
+                            (Code::Unavailable, 4),
+                            "it is silent"
+                        );
+                    }
+                }
+            }
+        });
+    }
 }
