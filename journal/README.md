@@ -216,6 +216,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [recordings-in-parts](recordings-in-parts.md): recordings are compressed, indexed and shared out, and read on every core.
 - [recorded-ticks](recorded-ticks.md): what has been recorded outlives its recorder, and a recorder signs only for what joins on.
 - [recorders-at-full-size](recorders-at-full-size.md): a large recorder reads in lanes, writes on another thread, and downloads many checkpoints at once.
+- [one-budget](one-budget.md): what outlives a request in a gateway holds a share of half of the free memory.
 - [lithgow](lithgow.md): a real town's evacuation through the gateways, with a liar and a split.
 - [shapes](shapes.md): zones and perimeters are records of their agency, in one of at most eight regions, and a gateway counts who is inside.
 - [sponsors-report](sponsors-report.md): orders are put into words from their effects, and only the longest series go unlisted.

@@ -291,6 +291,14 @@ def test_a_gateway_that_cannot_start_a_thread_still_serves_every_read(world, mon
         assert [it["id"] for it in listed] == [person]
 
 
+def test_a_gateway_that_cannot_start_a_thread_still_counts(world, monkeypatch):
+    monkeypatch.setenv("RUST_MIN_STACK", str(4 << 30))
+    gateway = world.gateway()
+    gateway.spawn("person", 5, 1500)
+    limit_address_space(gateway, 1 << 30)
+    assert gateway.json("/v1/counts?region=2&kind=person")["total"] >= 1
+
+
 def gateway_within(kib, world, monkeypatch, tmp_path, *options):
     limited = tmp_path / "limited"
     limited.write_text(f'#!/bin/sh\nulimit -c 0; ulimit -v {kib}; exec "{BATON}" "$@"\n')

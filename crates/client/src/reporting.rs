@@ -43,7 +43,7 @@ pub use statement::{KeyHolder, KeyRow, RowFailure, Statement, Tally, Terms};
 use stragglers::Stragglers;
 use sweeps::Sweeps;
 use track::{Activity, Next, Occasion, Standing};
-use tracks::{Lane, Tracks};
+use tracks::{KEY_BYTES, Lane, Tracks};
 use tuning::{
     BULLETIN_PATIENCE, CERTIFIED_LAG_TICKS, IDLE_REVIEWS_MAX, REVIEW, ROWS_MAX,
     STALL_SEARCH_REVIEWS,
@@ -496,6 +496,18 @@ impl Reporter {
         })
     }
 
+    /// What the keys take that have no row under way.
+    pub fn idle_bytes(&self) -> usize {
+        self.tracks.len().saturating_sub(self.batches.open_rows()) * KEY_BYTES
+    }
+
+    pub fn keep_idle_within(&mut self, bytes: usize) {
+        if self.idle_bytes() > bytes {
+            // An eighth more go, so that the keys are seldom searched.
+            self.tracks.forget_idlest((self.idle_bytes() - bytes / 8 * 7).div_ceil(KEY_BYTES));
+        }
+    }
+
     pub fn has_open_rows(&self) -> bool {
         self.batches.open_rows() > 0
     }
@@ -652,6 +664,7 @@ impl Reporter {
                 }
             });
         }
+        tracks.shrink();
     }
 }
 

@@ -117,6 +117,16 @@ impl Verdicts {
         (judged, refused.within(judged.saturating_sub(self.open_releases)..judged).collect())
     }
 
+    /// About what it takes to keep a clone of these as well as an earlier one.
+    pub fn bytes_beside(&self, earlier: &Self) -> usize {
+        let bytes = |(source, border): (&RegionId, &Border)| {
+            let earlier = earlier.borders.get(source).map(|it| &it.refused);
+            // A node of the map is seldom full.
+            2 * size_of::<Border>() + earlier.map_or(0, |it| border.refused.bytes_beside(it))
+        };
+        self.borders.iter().map(bytes).sum()
+    }
+
     pub fn has_judged(&self, source: RegionId, number: u64) -> bool {
         self.borders.get(&source).is_some_and(|border| number < border.judged)
     }

@@ -16,7 +16,6 @@ use crate::{
     api,
     budget::Budget,
     error::{Code, Result},
-    memory,
     mirror::Listing,
     seen::Seen,
     work::{Permits, blocking, produced},
@@ -30,22 +29,20 @@ const TURN: Duration = Duration::from_secs(2);
 /// A reader that takes nothing for this long gives its turn to one that is waiting.
 const GRACE: Duration = Duration::from_millis(100);
 /// A reader that takes nothing for this long is cut off.
-const READER_TIME: Duration = Duration::from_secs(30);
-/// The most entities that slow readers have yet to be sent. Each takes 40 bytes, and 150 more once it
-/// has changed.
-const UNSENT_MAX: usize = 16_000_000;
-/// The parts that wait for a slow reader count as this many.
-const PARTS_WEIGHT: usize = 100_000;
-/// An answer that is already encoded counts as one entity for each so many bytes.
-const ENTITY_BYTES: usize = 40;
-/// What an unsent entity takes once it has changed.
-const CHANGED_ENTITY_BYTES: u64 = 190;
+pub const READER_TIME: Duration = Duration::from_secs(30);
+/// However much memory there is, the answers that were made whole and are yet to be read take no more.
+const WHOLE_BYTES_MAX: usize = 640_000_000;
+/// What the parts that wait for a slow reader take.
+const WAITING_BYTES: usize = 4 << 20;
 /// It is passed on in parts of this size.
 pub const PART_BYTES: usize = 64 << 10;
 
 pub struct Answers {
     turns: Permits,
-    unsent: Budget,
+    budget: Budget,
+    whole: Permits,
+    /// It has a clone for each listing that has left the mirror.
+    detached: Arc<()>,
 }
 
 /// The right to make an answer from the mirror.
@@ -55,11 +52,12 @@ pub struct Turn {
 }
 
 impl Answers {
-    pub fn new() -> Arc<Self> {
-        let unsent = Budget::new(UNSENT_MAX, "answers that are read slowly");
+    pub fn new(budget: Budget) -> Arc<Self> {
         Arc::new(Self {
             turns: Permits::new(AT_ONCE, "snapshots or exports").of_bytes(ANSWER_BYTES),
-            unsent,
+            budget,
+            whole: Permits::new(WHOLE_BYTES_MAX, "bytes of answers that are read slowly"),
+            detached: Arc::default(),
         })
     }
 
@@ -69,10 +67,11 @@ impl Answers {
 
     /// An answer that was made whole, in parts. It is in the budget until it is read or cut off.
     pub fn deal_out(&self, whole: Bytes) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let mut share = self.unsent.share();
-        share.claim_within(whole.len() / ENTITY_BYTES, room())?;
+        let mut share = self.budget.share();
+        share.claim(whole.len())?;
+        let permit = self.whole.take_many_now(whole.len().min(WHOLE_BYTES_MAX))?;
         Ok(produced(async move |reader| {
-            let _share = share;
+            let _held = (share, permit);
             for part in whole.chunks(PART_BYTES) {
                 // A slice would keep all of it, for as long as the connection kept that.
                 hand_over(&reader, Bytes::copy_from_slice(part)).await?;
@@ -87,8 +86,8 @@ impl Answers {
         held_bytes: usize,
         mut parts: BoxStream<'static, T>,
     ) -> Result<BoxStream<'static, Result<T>>> {
-        let mut share = self.unsent.share();
-        share.claim_within(held_bytes / ENTITY_BYTES + PARTS_WEIGHT, room())?;
+        let mut share = self.budget.share();
+        share.claim(held_bytes + WAITING_BYTES)?;
         Ok(produced(async move |reader| {
             let _share = share;
             while let Some(part) = parts.next().await
@@ -116,7 +115,7 @@ impl Turn {
         reader: Sender<Result<T>>,
     ) -> Result<()> {
         let (answers, mut turn, ends) = (self.answers, Some(self.permit), Instant::now() + TURN);
-        let mut share = answers.unsent.share();
+        let (mut share, mut detached) = (answers.budget.share(), None);
         loop {
             let encode = encode.clone();
             let (rest, part, is_last) = blocking(move || {
@@ -130,7 +129,10 @@ impl Turn {
                 let unsent;
                 (unsent, listing) = blocking(move || (listing.detach(), listing)).await;
                 turn = None;
-                share.claim_within(unsent + PARTS_WEIGHT, room())?;
+                // Entities that change stay as they were for each listing. The mirror has room to do so for one.
+                let is_alone = Arc::strong_count(detached.insert(answers.detached.clone())) == 2;
+                let each = if is_alone { size_of::<Seen>() } else { Seen::KEPT_BYTES };
+                share.claim(unsent * each + WAITING_BYTES)?;
             }
             if !hand_over(&reader, part).await? || is_last {
                 return Ok(());
@@ -151,11 +153,6 @@ impl Answers {
     }
 }
 
-/// How many unsent entities would fit in the memory that is left, even if they all changed.
-fn room() -> usize {
-    (memory::left() / CHANGED_ENTITY_BYTES) as usize
-}
-
 /// Returns whether the reader is still there.
 async fn hand_over<T>(reader: &Sender<Result<T>>, part: T) -> Result<bool> {
     let sent = timeout(READER_TIME, reader.send(Ok(part))).await;
@@ -171,7 +168,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn whole_answers_that_are_not_read_fill_a_budget_until_they_are_cut_off() {
-        let (answers, whole) = (Answers::new(), Bytes::from(vec![7; 16_000_000]));
+        let (answers, whole) = (Answers::new(Budget::default()), Bytes::from(vec![7; 16_000_000]));
         let mut unread =
             Vec::from_iter((0..100).map_while(|_| answers.deal_out(whole.clone()).ok()));
         assert_eq!(unread.len(), 40);

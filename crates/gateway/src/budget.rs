@@ -1,63 +1,131 @@
-//! A bound on the entities that readers of one sort keep between them.
+//! The one budget of memory for all that outlives a request: watches, answers that are read slowly, and what the
+//! client [keeps](crate::leftovers) of callers' writes.
+//!
+//! All shares together may hold as much as is still free, which is measured. So they get at most half of what the mirror
+//! and the requests in hand leave, and an estimate that is too low leaves less for the next claim.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
 };
 
-use crate::error::{Code, Result};
+use tokio::{sync::Notify, time::sleep};
+
+use crate::{
+    error::{Code, Error, Result},
+    memory::{self, FLOOR_BYTES, READING_LASTS},
+};
+
+/// A share of up to this part of the free memory, within these bounds, fits whatever the others hold. So it is the dear
+/// readers who are refused.
+const SMALL_PARTS: usize = 256;
+const SMALL_BYTES: [usize; 2] = [16 << 10, 1 << 20];
+/// What is taken to be free on a system that does not tell.
+const UNTOLD_BYTES: u64 = 2 << 30;
 
 #[derive(Clone)]
 pub struct Budget {
-    used: Arc<AtomicUsize>,
-    most: usize,
-    /// Who they are, for the error.
-    readers: &'static str,
+    account: Arc<Mutex<Account>>,
+    refusals: Arc<Notify>,
 }
 
-/// One reader's part of a budget, until it is dropped.
+struct Account {
+    held: usize,
+    memory_left: fn() -> u64,
+    /// How much was free, and when.
+    reading: Option<(usize, Instant)>,
+}
+
+/// One holder's part of the budget, until it is dropped.
 pub struct Share {
     budget: Budget,
-    entities: usize,
+    bytes: usize,
+    /// It may grow to so many bytes in any case, for which room has been [reserved](crate::headroom).
+    pub reserved: usize,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        let account = Account { held: 0, memory_left: memory::left, reading: None };
+        Self { account: Arc::new(Mutex::new(account)), refusals: Arc::default() }
+    }
 }
 
 impl Budget {
-    pub fn new(most: usize, readers: &'static str) -> Self {
-        Self { used: Arc::default(), most, readers }
+    pub fn share(&self) -> Share {
+        Share { budget: self.clone(), bytes: 0, reserved: 0 }
     }
 
-    pub fn share(&self) -> Share {
-        Share { budget: self.clone(), entities: 0 }
+    /// For a holder that waits for its caller. Returns once that has taken so long, and a claim has then been refused.
+    pub async fn needed_after(&self, grace: Duration) -> Error {
+        sleep(grace).await;
+        self.refusals.notified().await;
+        Code::Exhausted
+            .because("this was not being read, and others needed its memory: read it faster")
+    }
+
+    fn account(&self) -> MutexGuard<'_, Account> {
+        self.account.lock().expect("counting does not panic")
+    }
+}
+
+impl Account {
+    fn free(&mut self) -> usize {
+        self.reading.take_if(|(_, at)| at.elapsed() > READING_LASTS);
+        let read = || {
+            let left = Some((self.memory_left)()).filter(|it| *it < u64::MAX);
+            (left.unwrap_or(UNTOLD_BYTES).saturating_sub(FLOOR_BYTES) as usize, Instant::now())
+        };
+        self.reading.get_or_insert_with(read).0
+    }
+
+    /// The most that a share may hold, which has so much now.
+    fn room(&mut self, own: usize) -> usize {
+        let (free, [least, most]) = (self.free(), SMALL_BYTES);
+        free.saturating_sub(self.held - own).max((free / SMALL_PARTS).clamp(least, most))
     }
 }
 
 impl Share {
-    /// Says how many the reader keeps now. Returns how many all the others keep.
-    pub fn set(&mut self, entities: usize) -> usize {
-        let before = std::mem::replace(&mut self.entities, entities);
-        self.budget.used.fetch_add(entities.wrapping_sub(before), Relaxed) - before
-    }
-
-    /// The same, but it fails if they do not fit. A reader that is alone always fits.
-    pub fn claim(&mut self, entities: usize) -> Result<()> {
-        self.claim_within(entities, usize::MAX)
-    }
-
-    /// The same, where all the readers together have `room` for so many, whatever the budget allows.
-    pub fn claim_within(&mut self, entities: usize, room: usize) -> Result<()> {
-        let (others, Budget { most, readers, .. }) = (self.set(entities), &self.budget);
-        let most = room.min(*most);
-        if others == 0 || others + entities <= most {
-            return Ok(());
+    /// Holds so many bytes from now on. Only growth can fail, and the share then stays as it was.
+    pub fn claim(&mut self, bytes: usize) -> Result<()> {
+        let mut account = self.budget.account();
+        if bytes > self.bytes.max(self.reserved) && bytes > account.room(self.bytes) {
+            self.budget.refusals.notify_waiters();
+            let problem = format!("the gateway cannot spare {} KiB of memory", bytes >> 10);
+            return Err(Code::Exhausted.because(problem + ": ask for less, or try again later"));
         }
-        let problem = format!("{readers} may hold {most} entities together");
-        Err(Code::Exhausted.because(problem + ": ask for fewer, or try again later"))
+        account.held = account.held - self.bytes + bytes;
+        self.bytes = bytes;
+        Ok(())
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    /// The most that it could grow to now.
+    pub fn room(&self) -> usize {
+        self.budget.account().room(self.bytes)
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.set(0);
+        self.budget.account().held -= self.bytes;
+    }
+}
+
+#[cfg(test)]
+impl Budget {
+    /// Takes it that so many bytes are free from now on.
+    pub fn suppose_free<const BYTES: u64>(&self) {
+        let mut account = self.account();
+        (account.memory_left, account.reading) = (|| FLOOR_BYTES + BYTES, None);
+    }
+
+    pub fn held(&self) -> usize {
+        self.account().held
     }
 }
 
@@ -66,15 +134,19 @@ mod tests {
     use super::Budget;
 
     #[test]
-    fn a_reader_is_refused_only_while_others_hold_what_it_needs() {
-        let budget = Budget::new(10, "readers");
-        let (mut large, mut small) = (budget.share(), budget.share());
-        assert!(large.claim(15).is_ok());
-        assert!(small.claim(1).is_err());
-        large.set(7);
-        assert!(small.claim(3).is_ok());
-        assert!(small.claim(4).is_err());
-        drop(large);
-        assert!(small.claim(4).is_ok());
+    fn a_share_grows_only_into_what_is_free_unless_it_is_small() {
+        let budget = Budget::default();
+        budget.suppose_free::<25_600_000>();
+        let [mut large, mut other, mut small] = [(); 3].map(|()| budget.share());
+        assert!(large.claim(25_600_001).is_err() && large.claim(20_000_000).is_ok());
+        assert!(other.claim(5_600_001).is_err() && other.claim(5_600_000).is_ok());
+        assert!(small.claim(100_001).is_err() && small.claim(100_000).is_ok());
+        assert_eq!(budget.held(), 25_700_000);
+
+        budget.suppose_free::<0>();
+        assert!(large.claim(1_000_000).is_ok() && large.claim(1_000_001).is_err());
+        assert!(budget.share().claim(1_000).is_ok());
+        drop((large, other, small));
+        assert_eq!(budget.held(), 0);
     }
 }

@@ -17,15 +17,13 @@ use std::{
 use rustix::process::{Resource, getrlimit};
 use tokio::{sync::Mutex, time::sleep};
 
-use crate::memory::{self, SPARE_BYTES, resident_left, unused_address_space};
+use crate::memory::{self, FLOOR_BYTES, SPARE_BYTES, resident_left, unused_address_space};
 
 /// What loading a region may take. That is enough for about 100,000 entities.
-const REGION_BYTES: u64 = 48 << 20;
+pub const REGION_BYTES: u64 = 48 << 20;
 /// Loading a region takes at most about so many times the size of its checkpoint.
 const GROWTH: u64 = 10;
-/// With less than this left, regions that are loaded are let go.
-const FLOOR_BYTES: u64 = 64 << 20;
-/// That is looked at each time that blocks have brought so many bytes of entities.
+/// The floor is looked at each time that blocks have brought so many bytes of entities.
 const STEP_BYTES: u64 = 1 << 20;
 /// Downloads and threads take turns, so no more regions than this have memory that is yet to be touched.
 const DECODED_AT_ONCE: u64 = 16;

@@ -11,8 +11,10 @@ use rustix::process::{Resource, getrlimit};
 
 /// For the threads that are yet to be started, and for the requests in hand.
 pub const SPARE_BYTES: u64 = 256 << 20;
+/// With less than this left, nothing grows, and regions that are loaded are let go.
+pub const FLOOR_BYTES: u64 = 64 << 20;
 /// For how long a reading of the machine and the control group is used.
-const READING_LASTS: Duration = Duration::from_millis(20);
+pub const READING_LASTS: Duration = Duration::from_millis(20);
 /// What counts against a control group's limit and does not give way, as cached files do.
 const KEPT: [&str; 7] =
     ["anon", "shmem", "sock", "kernel_stack", "pagetables", "percpu", "slab_unreclaimable"];

@@ -31,6 +31,9 @@ impl From<Found> for Seen {
 }
 
 impl Seen {
+    /// What one takes that is kept until its entity has changed.
+    pub const KEPT_BYTES: usize = size_of::<Self>() + size_of::<Entity>() + 2 * size_of::<usize>();
+
     /// What it takes in a message beyond what every entity does.
     pub fn extra_bytes(&self) -> usize {
         let Entity { attributes, extras, .. } = &*self.entity;

@@ -41,7 +41,7 @@ use crate::{
     budget::{Budget, Share},
     error::{Code, Error, Result},
     filter::Filter,
-    headroom::{Headroom, Reservation},
+    headroom::{Headroom, REGION_BYTES, Reservation},
     mirror::Mirror,
     replay::Playhead,
     work::{Permits, produced},
@@ -50,8 +50,6 @@ use crate::{
 /// The most regions that one watch may read whole, and that all may span together.
 const REGIONS_MAX: usize = 512;
 const ALL_REGIONS_MAX: usize = 100_000;
-/// The most entities in all watches' tables. Each takes about 40 bytes.
-const ENTITIES_MAX: usize = 10_000_000;
 /// A watch that must begin anew waits this long first, since it may fail again at once.
 const RESTART: Duration = Duration::from_millis(100);
 /// One that has told nothing for so many timeouts, since it keeps beginning anew, ends. One run may take two.
@@ -67,7 +65,7 @@ pub struct Watches {
     narrow_max: usize,
     pollers: Pollers,
     regions: Permits,
-    entities: Budget,
+    budget: Budget,
     headroom: Headroom,
 }
 
@@ -77,27 +75,28 @@ pub struct Watch {
     every_ticks: u32,
     is_wide: bool,
     _regions: OwnedSemaphorePermit,
-    share: Share,
     /// Until its table is first filled.
     room: Option<Reservation>,
 }
 
 impl Watches {
-    pub fn new(mirror: Arc<Mirror>, timeout: Duration) -> Arc<Self> {
-        Self::wide_beyond(REGIONS_MAX, mirror, timeout)
-    }
-
-    /// A watch of over so many regions is wide, if it can be.
-    pub fn wide_beyond(narrow_max: usize, mirror: Arc<Mirror>, timeout: Duration) -> Arc<Self> {
+    pub fn new(mirror: Arc<Mirror>, budget: Budget, timeout: Duration) -> Arc<Self> {
         Arc::new(Self {
-            narrow_max,
             pollers: Pollers::default(),
+            narrow_max: REGIONS_MAX,
             regions: Permits::new(ALL_REGIONS_MAX, "regions of watches"),
-            entities: Budget::new(ENTITIES_MAX, "all watches"),
             headroom: Headroom::default(),
+            budget,
             mirror,
             timeout,
         })
+    }
+
+    /// A watch of over so many regions is wide, if it can be.
+    #[cfg(test)]
+    pub fn wide_beyond(narrow_max: usize, mirror: Arc<Mirror>, timeout: Duration) -> Arc<Self> {
+        let usual = Arc::into_inner(Self::new(mirror, Budget::default(), timeout));
+        Arc::new(Self { narrow_max, ..usual.expect("it is new") })
     }
 
     /// Summed over the open watches.
@@ -121,8 +120,8 @@ impl Watches {
         )
         .await;
         let room = room.map_err(|_| Code::Exhausted.because("memory is short: try again later"))?;
-        let (all, share) = (self.clone(), self.entities.share());
-        Ok(Watch { all, filter, every_ticks, share, is_wide, room: Some(room), _regions: regions })
+        let all = self.clone();
+        Ok(Watch { all, filter, every_ticks, is_wide, room: Some(room), _regions: regions })
     }
 }
 
@@ -132,7 +131,8 @@ impl Watch {
         let present = time.clock.present(&self.filter.regions, self.all.timeout).await?;
         let (time, world) = (time.clone(), self.all.mirror.world().clone());
         Ok(produced(async move |reader| {
-            self.serve((&time, &Updates::new(world, reader)), present, resume).await
+            let updates = Updates::new(world, self.share(), reader);
+            self.serve((&time, &updates), present, resume).await
         }))
     }
 
@@ -141,9 +141,16 @@ impl Watch {
         self.filter.spans_at_most(REGIONS_MAX)?;
         let last = playhead.replay.run(&self.filter.regions, playhead.first())?.end;
         Ok(produced(async move |reader| {
-            let updates = Updates::new(playhead.replay.world().clone(), reader);
+            let updates = Updates::new(playhead.replay.world().clone(), self.share(), reader);
             Playback::new(self, playhead, updates).play(is_resumed, last).await
         }))
+    }
+
+    /// A watch that has been let in is not then refused a first update that fits in the room which was reserved for it.
+    fn share(&self) -> Share {
+        let mut share = self.all.budget.share();
+        share.reserved = self.room.as_ref().map_or(0, |_| REGION_BYTES as usize);
+        share
     }
 
     async fn serve(

@@ -69,7 +69,11 @@ impl Permits {
     }
 
     pub fn take_now(&self) -> Result<OwnedSemaphorePermit> {
-        self.free.clone().try_acquire_owned().map_err(|_| self.exhausted())
+        self.take_many_now(1)
+    }
+
+    pub fn take_many_now(&self, count: usize) -> Result<OwnedSemaphorePermit> {
+        self.free.clone().try_acquire_many_owned(count as u32).map_err(|_| self.exhausted())
     }
 
     pub async fn take(&self, count: usize, wait: Duration) -> Result<OwnedSemaphorePermit> {
@@ -147,7 +151,8 @@ pub async fn blocking_among<T: Send + 'static>(
     threads: &'static Semaphore,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    let thread = threads.acquire().await;
+    // Tests share the process, and one in made-up time would see its clock leap while it waited for another's thread.
+    let thread = if cfg!(test) { None } else { Some(threads.acquire().await) };
     blocking(move || {
         let _thread = thread;
         work()

@@ -1,11 +1,17 @@
 //! Every key that is followed, and the queues in which their rows wait for each region.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+};
 
 use baton_protocol::{AgencyId, EntityId, EntityKey, KeyDigest, RegionId, World};
 use rustc_hash::FxHashMap;
 
 use super::track::{Activity, Standing, Track};
+
+/// About what a key takes: its track, its name, and its places in the maps.
+pub(super) const KEY_BYTES: usize = size_of::<Track>() + 192;
 
 /// Where a track is kept. A slot may be used again, so whoever holds one checks the track's activity.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,7 +32,8 @@ struct Waiting {
 
 #[derive(Default)]
 pub(super) struct Tracks {
-    tracks: Vec<Option<Track>>,
+    /// Each is boxed, so that no one allocation is large, and a track that is forgotten gives its memory back.
+    tracks: Vec<Option<Box<Track>>>,
     vacant: Vec<Slot>,
     by_key: FxHashMap<(AgencyId, EntityKey), Slot>,
     suspects: BTreeMap<(AgencyId, KeyDigest), Slot>,
@@ -44,7 +51,7 @@ impl Tracks {
     }
 
     pub fn get(&mut self, slot: Slot) -> Option<&mut Track> {
-        self.tracks[slot.0 as usize].as_mut()
+        self.tracks[slot.0 as usize].as_deref_mut()
     }
 
     pub fn of_key(&mut self, agency: AgencyId, key: EntityKey) -> Slot {
@@ -91,7 +98,7 @@ impl Tracks {
             self.tracks.push(None);
             Slot(self.tracks.len() as u32 - 1)
         });
-        self.tracks[slot.0 as usize] = Some(track);
+        self.tracks[slot.0 as usize] = Some(track.into());
         slot
     }
 
@@ -108,6 +115,26 @@ impl Tracks {
             };
             self.vacant.push(slot);
         }
+    }
+
+    /// Forgets up to so many that wait for nothing, from those that have been idle for longest.
+    pub fn forget_idlest(&mut self, count: usize) {
+        let idle = self.tracks.iter().zip(0..).filter_map(|(track, slot)| {
+            let track = track.as_ref().filter(|it| it.activity == Activity::Idle)?;
+            Some((Reverse(track.idle_reviews), slot))
+        });
+        let mut idle = Vec::from_iter(idle);
+        if count < idle.len() {
+            idle.select_nth_unstable(count);
+        }
+        idle.into_iter().take(count).for_each(|(_, slot)| self.forget(Slot(slot)));
+        self.shrink();
+    }
+
+    /// Gives back the room in its maps, once most of it is unused.
+    pub fn shrink(&mut self) {
+        self.by_key.shrink_to(2 * self.by_key.len());
+        self.by_id.shrink_to(2 * self.by_id.len());
     }
 
     /// Changes a track. Unless it then waits for something, its next row is queued.
@@ -153,7 +180,7 @@ impl Tracks {
         let is_queued = |it: &Track| it.agency == agency && it.activity == Activity::Queued(region);
         let queues = &mut self.queues.get_mut(&lane)?.queues;
         let found = std::iter::from_fn(|| queues.iter_mut().find_map(VecDeque::pop_front))
-            .find(|slot| self.tracks[slot.0 as usize].as_ref().is_some_and(is_queued));
+            .find(|slot| self.tracks[slot.0 as usize].as_deref().is_some_and(is_queued));
         if queues.iter().all(VecDeque::is_empty) {
             self.queues.remove(&lane);
         }

@@ -65,6 +65,14 @@ impl Refusals {
         runs.flat_map(move |run| run.start.max(start)..run.end.min(end))
     }
 
+    /// What it does not share with an earlier copy.
+    pub fn bytes_beside(&self, earlier: &Self) -> usize {
+        fn of<T>(own: &Arc<Vec<T>>, earlier: &Arc<Vec<T>>) -> usize {
+            if Arc::ptr_eq(own, earlier) { 0 } else { own.capacity() * size_of::<T>() }
+        }
+        of(&self.newest, &earlier.newest) + of(&self.full, &earlier.full)
+    }
+
     /// The address and the size of each.
     #[cfg(test)]
     pub fn allocations(&self) -> impl Iterator<Item = (usize, usize)> {

@@ -157,6 +157,30 @@ fn abandoned_commands_make_room_and_those_that_are_dropped_never_take_effect() {
     assert_eq!((&applied[..], bench.answers().count()), (kept, kept.len()));
 }
 
+#[test]
+fn abandoned_commands_are_kept_within_so_many_bytes_and_the_newest_take_effect() {
+    const ROOM: usize = 200_000;
+    let (mut bench, mut ids) = (halted_west_and_little_room(), Vec::new());
+    let route = Plan::Route(vec![at(60); 1_000].into());
+    for n in 0..200 {
+        let drive = Action::Drive { speed: 1, plan: route.clone() };
+        let id = bench.send(Order::Entity(EntityId(n % 100), drive)).id;
+        bench.ask(|session, _| session.abandon(id));
+        assert!(bench.ask(|session, _| session.keep_within(ROOM)) <= ROOM);
+        bench.run_ms(1);
+        ids.push(id);
+    }
+    let (dropped, kept) = ids.split_at(failures(&bench).len());
+    assert!((ROOM / 2..ROOM).contains(&(kept.len() * 8_000)), "{} are kept", kept.len());
+    assert!(failures(&bench).into_iter().eq(dropped.iter().map(|id| (*id, Error::Backlog))));
+    bench.group(WEST).is_stalled = false;
+    bench.finish();
+    let mut applied = Vec::from_iter(bench.history().into_iter().skip(1).map(|(_, id, _)| id));
+    applied.sort();
+    assert_eq!(applied, kept);
+    assert_eq!(bench.ask(|session, _| session.keep_within(ROOM)), 0);
+}
+
 /// The west has a copy, and then releases the truck where the client cannot read it.
 fn stranded(is_applied: bool) -> (Bench, CommandId) {
     let mut bench =

@@ -5,14 +5,14 @@ use std::{
     collections::VecDeque,
     ops::{Range, RangeInclusive},
     sync::{
-        Arc, OnceLock, Weak,
+        Arc, Mutex, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use baton_client::{Mirror, Reckoning, Verdicts};
-use baton_protocol::{Entity, EntityId, Kinds, Rect, RegionId, Shapes, Tick, prefetch};
+use baton_protocol::{Entity, EntityId, Holding, Kinds, Rect, RegionId, Shapes, Tick, prefetch};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -24,12 +24,11 @@ use crate::filter::{Class, Filter};
 
 /// A page is kept for at least this long. It covers a reader's wait for a region that is late.
 const PAGE_TIME: Duration = Duration::from_secs(2);
-/// After that, pages are kept while they have fewer changes than this, or than a quarter of the region's
-/// entities. A page counts as `PAGE_WEIGHT` changes itself.
-const CHANGES_KEPT: usize = 4_096;
-const PAGE_WEIGHT: usize = 2;
-/// So many bytes of shapes count as one change.
-const CHANGE_BYTES: usize = 1_024;
+/// After that, pages are kept while they take less than this, or than `BYTES_EACH` for each of the region's entities.
+const BYTES_KEPT: usize = 1 << 20;
+const BYTES_EACH: usize = 64;
+/// The open releases are listed for so many of the ticks that were last read. A crowd makes each list large.
+const OPEN_LISTS: usize = 4;
 /// So many times more are kept for a reader that is behind and still reading. To load the region again
 /// would only put a busy gateway further behind.
 const LEEWAY: usize = 4;
@@ -51,6 +50,17 @@ pub struct Change {
 impl Change {
     pub fn is_near(&self, area: Cells) -> bool {
         self.reaches.iter().flatten().any(|reach| reach.meets(area))
+    }
+
+    /// With the entity as it was, and whatever that does not share with what it has become.
+    fn bytes(&self) -> usize {
+        let [was, is] = [&self.before, &self.row].map(|row| row.as_ref().map(|it| &*it.entity));
+        let own = was.map_or(0, |was| {
+            let shares =
+                is.is_some_and(|is| is.plan == was.plan && is.attributes == was.attributes);
+            if shares { was.extras.held_bytes() } else { Holding::of(was).bytes }
+        });
+        size_of::<Self>() + size_of::<Entity>() + own as usize
     }
 }
 
@@ -85,15 +95,13 @@ pub struct Page {
     /// In order of id.
     changes: Vec<Change>,
     places: ByClass<u32>,
-    /// The releases that are open, once a reader has asked.
-    pub open: OnceLock<ByClass<(RegionId, u64)>>,
     pub verdicts: Verdicts,
     pub set_aside: Vec<Arc<Entity>>,
     pub population: usize,
     pub closed: Kinds,
     pub shapes: Shapes,
-    /// What it takes to keep its shapes as well as those of the page before.
-    shapes_weight: usize,
+    /// What it takes to keep it as well as the page before.
+    bytes: usize,
 }
 
 impl Page {
@@ -101,24 +109,23 @@ impl Page {
     pub fn changes(&self, filter: &Filter) -> impl Iterator<Item = &Change> {
         self.places.wanted_by(filter).map(|place| &self.changes[place as usize])
     }
-
-    fn weight(&self) -> usize {
-        PAGE_WEIGHT + self.changes.len() + self.set_aside.len() + self.shapes_weight
-    }
 }
 
 /// A layer that has changed is a copy, and the old one keeps the shapes that have been replaced.
-fn weight_of_change(before: &Shapes, after: &Shapes) -> usize {
+fn bytes_replaced(before: &Shapes, after: &Shapes) -> usize {
     let changed = before
         .layers()
         .filter(|(owner, it)| !after.of(*owner).is_some_and(|now| Arc::ptr_eq(it, now)));
     let records = changed.flat_map(|(owner, it)| it.records().iter().map(move |it| (owner, it)));
-    let weights = records.map(|(owner, (key, record))| {
+    let bytes = records.map(|(owner, (key, record))| {
         let stays = after.get(owner, key).is_some_and(|now| now.tick == record.tick);
-        1 + if stays { 0 } else { record.bytes.len() / CHANGE_BYTES }
+        size_of_val(key) + size_of_val(record) + if stays { 0 } else { record.bytes.len() }
     });
-    weights.sum()
+    bytes.sum()
 }
+
+/// The releases that are open at one tick, once a reader has listed them.
+pub type OpenReleases = Arc<OnceLock<ByClass<(RegionId, u64)>>>;
 
 /// Keeps a tick and all later ones for a reader that is waiting its turn, as far as the [`LEEWAY`] goes. So
 /// however a caller renews one, it cannot have them kept for ever.
@@ -130,15 +137,17 @@ pub struct Pages {
     /// One for each tick, oldest first. There is always one.
     pages: VecDeque<Arc<Page>>,
     oldest: Tick,
-    weight: usize,
+    bytes: usize,
+    /// The newest is last.
+    open: Mutex<VecDeque<(Tick, OpenReleases)>>,
     /// When each went, of those that the pages mention and that are not live now.
     gone: FxHashMap<EntityId, Tick>,
 }
 
 impl Pages {
     pub fn new(mirror: &Mirror, verdicts: &Verdicts) -> Self {
-        let (pages, weight, gone) = Default::default();
-        let mut all = Self { pages, oldest: mirror.tick(), weight, gone };
+        let (pages, bytes, open, gone) = Default::default();
+        let mut all = Self { pages, oldest: mirror.tick(), bytes, open, gone };
         all.add(mirror, verdicts, Vec::new(), &Returning::default());
         all
     }
@@ -181,24 +190,25 @@ impl Pages {
                 let before = before.chain(returning.get(id).copied());
                 before.chain(after.map(|(class, _)| class)).map(move |class| (class, place))
             });
+        let set_aside = Vec::from_iter(mirror.set_aside().cloned().map(Arc::new));
+        let replaced = self.pages.back().map_or(0, |last| {
+            bytes_replaced(&last.shapes, mirror.shapes()) + verdicts.bytes_beside(&last.verdicts)
+        });
+        let changed: usize = changes.iter().map(Change::bytes).sum();
         let page = Page {
+            bytes: size_of::<Page>() + replaced + changed + set_aside.len() * size_of::<Entity>(),
             tick: mirror.tick(),
             applied: Instant::now(),
             read_ms: AtomicU64::new(0),
             places: places.collect(),
             changes,
-            open: OnceLock::new(),
             verdicts: verdicts.clone(),
             population: mirror.unsorted().len(),
             closed: mirror.closed(),
             shapes: mirror.shapes().clone(),
-            shapes_weight: self
-                .pages
-                .back()
-                .map_or(0, |it| weight_of_change(&it.shapes, mirror.shapes())),
-            set_aside: mirror.set_aside().cloned().map(Arc::new).collect(),
+            set_aside,
         };
-        self.weight += page.weight();
+        self.bytes += page.bytes;
         self.pages.push_back(page.into());
     }
 
@@ -211,6 +221,19 @@ impl Pages {
         let page = self.get(tick)?;
         page.read_ms.store(page.applied.elapsed().as_millis() as u64, Relaxed);
         Some(page.clone())
+    }
+
+    /// Readers of one tick share them, as long as they come at about the same time.
+    pub fn open_releases(&self, tick: Tick) -> OpenReleases {
+        let mut open = self.open.lock().expect("listing does not panic");
+        if let Some((_, list)) = open.iter().find(|(at, _)| *at == tick) {
+            return list.clone();
+        } else if open.len() == OPEN_LISTS {
+            open.pop_front();
+        }
+        let list = OpenReleases::default();
+        open.push_back((tick, list.clone()));
+        list
     }
 
     /// At this tick, or else at the newest.
@@ -237,17 +260,17 @@ impl Pages {
         row
     }
 
-    /// Forgets the pages before `optional`, and up to `allowance` of those in it if they are old, and too many
+    /// Forgets the pages before `optional`, and up to `allowance` of those in it if they are old, and too large
     /// for a region with so many `entities`.
     pub fn forget(&mut self, optional: Range<Tick>, mut allowance: usize, entities: usize) {
-        let most = CHANGES_KEPT.max(entities / 4);
+        let most = BYTES_KEPT.max(entities * BYTES_EACH);
         while self.pages.len() > 1 && Arc::strong_count(&self.pages[0]) == 1 {
             let page = &self.pages[0];
-            let is_excess = self.weight > LEEWAY * most;
+            let is_excess = self.bytes > LEEWAY * most;
             let read_ms = if is_excess { 0 } else { page.read_ms.load(Relaxed) };
             let is_old = || page.applied.elapsed() > PAGE_TIME + Duration::from_millis(read_ms);
             let is_marked = Arc::weak_count(page) > 0;
-            let may_go = is_excess || (allowance > 0 && self.weight > most && !is_marked);
+            let may_go = is_excess || (allowance > 0 && self.bytes > most && !is_marked);
             if optional.contains(&page.tick) && may_go && is_old() {
                 allowance = allowance.saturating_sub(1);
             } else if page.tick >= optional.start {
@@ -261,7 +284,7 @@ impl Pages {
                     self.gone.remove(id);
                 }
             }
-            (self.oldest, self.weight) = (page.tick.next(), self.weight - page.weight());
+            (self.oldest, self.bytes) = (page.tick.next(), self.bytes - page.bytes);
             self.pages.pop_front();
         }
     }

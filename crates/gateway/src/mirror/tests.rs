@@ -19,6 +19,7 @@ use crate::{api, filter::Filter, seen::Seen, watch::Table};
 mod densities;
 mod departures;
 mod feeds;
+mod memory;
 mod runs;
 mod samples;
 mod screens;

@@ -1,13 +1,13 @@
 //! A view: one region at one tick. It stays as it is while its sheet goes on.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use baton_client::{Frozen, Reckoning, Verdicts};
 use baton_protocol::{Entity, EntityId, Kinds, Rect, RegionId, Shapes, Tick, Verdict, prefetch};
 
 use super::{
     index::{Cells, Row},
-    pages::{Change, Page},
+    pages::{Change, OpenReleases, Page},
     sheet::{Ledger, SharedSheet},
 };
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
 pub struct View {
     sheet: SharedSheet,
     page: Arc<Page>,
+    open: OnceLock<OpenReleases>,
     region: RegionId,
     reckoning: Reckoning,
 }
@@ -39,7 +40,7 @@ impl View {
         let page = sheet.pages.open(tick)?;
         let (region, reckoning) = (mirror.region(), Reckoning { tick, ..mirror.reckoning() });
         drop(sheet);
-        Some(Self { sheet: shared, page, region, reckoning })
+        Some(Self { sheet: shared, page, open: OnceLock::new(), region, reckoning })
     }
 
     pub fn region(&self) -> RegionId {
@@ -215,7 +216,8 @@ impl View {
         if !departures.neighbours().iter().any(|to| is_wanted(*to)) {
             return Vec::new();
         }
-        let open = self.page.open.get_or_init(|| {
+        let open = self.open.get_or_init(|| sheet.pages.open_releases(tick));
+        let open = open.get_or_init(|| {
             let settled_since = departures.settled(|_| tick).map(|it| &it.frozen);
             let open = mirror.frozen().chain(settled_since).filter(|it| it.released_at <= tick);
             open.flat_map(|it| it.members().map(|each| (Class::of(each), (it.to, it.number))))

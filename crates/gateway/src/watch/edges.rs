@@ -25,6 +25,11 @@ impl Edges {
         self.alarms.extend(next.map(|tick| (tick.min(horizon), id)));
     }
 
+    /// A tree's nodes are at least half full.
+    pub fn bytes(&self) -> usize {
+        2 * self.alarms.len() * size_of::<(Tick, EntityId)>()
+    }
+
     pub fn take_due(&mut self, tick: Tick) -> impl Iterator<Item = EntityId> {
         self.alarms.extract_if(..(tick.next(), EntityId(0)), |_| true).map(|(_, id)| id)
     }

@@ -7,7 +7,12 @@ use baton_protocol::{RegionId, Tick};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-use super::{Watch, run::STRIDE_TICKS, table::Table, updates::Updates};
+use super::{
+    Watch,
+    run::{End, STRIDE_TICKS},
+    table::Table,
+    updates::{News, Updates},
+};
 use crate::{
     error::Result,
     mirror::{Feed, Picture},
@@ -33,27 +38,32 @@ impl Playback {
     /// After the tick `last` it fails, and says why there is no next.
     pub async fn play(mut self, is_resumed: bool, last: Tick) -> Result<()> {
         let mut table = Table::new(self.playhead.replay.world(), self.watch.filter.clone());
-        let (first, mut next) = (self.tick, self.tick);
+        let (first, mut next, mut share) = (self.tick, self.tick, self.watch.share());
         loop {
             let picture = self.picture(next.min(self.tick.plus(STRIDE_TICKS))).await?;
             let stale = picture.stale(&self.watch.filter);
-            let news;
-            (news, table) = heavy(move || {
-                table.note(&picture);
-                ((picture.tick() == next).then(|| table.news(&picture)), table)
+            let noted;
+            (noted, table, share) = heavy(move || {
+                let noted = table.note_within(&picture, &mut share);
+                (
+                    noted.map(|()| (picture.tick() == next).then(|| table.news(&picture))),
+                    table,
+                    share,
+                )
             })
             .await;
+            let news = noted?;
+            share.claim(table.bytes() + news.as_ref().map_or(0, News::bytes))?;
             let Some(news) = news else { continue };
-            match self.watch.room.take() {
-                Some(_) => self.watch.share.claim(table.len())?,
-                None => _ = self.watch.share.set(table.len()),
-            }
+            self.watch.room.take();
+            share.reserved = 0;
             let is_known = is_resumed && next == first && stale.is_empty();
-            if !is_known && self.updates.tell(news, &stale, next == first).await.is_err() {
-                return Ok(());
+            if !is_known && let Err(end) = self.updates.tell(news, &stale, next == first).await {
+                return if let End::Refused(why) = end { Err(why) } else { Ok(()) };
             } else if next == last {
                 return Err(self.playhead.replay.stops_at(last).into());
             }
+            share.claim(table.bytes())?;
             next = next.plus(self.watch.every_ticks).min(last);
         }
     }

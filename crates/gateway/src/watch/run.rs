@@ -17,10 +17,11 @@ use super::{
     beat::Timekeeper,
     pace::Pace,
     table::Table,
-    updates::{News, ReaderLeft, Updates},
+    updates::{News, Updates},
     vigil::Vigil,
 };
 use crate::{
+    budget::Share,
     error::Error,
     mirror::{Feed, Picture, View},
     work::heavy,
@@ -47,12 +48,6 @@ pub enum End {
     Refused(Error),
 }
 
-impl From<ReaderLeft> for End {
-    fn from(_: ReaderLeft) -> Self {
-        Self::ReaderLeft
-    }
-}
-
 pub struct Run<'a> {
     watch: &'a mut Watch,
     time: &'a Timekeeper,
@@ -65,7 +60,7 @@ pub struct Run<'a> {
     /// The regions among those that are read for their verdicts alone, and when each was last wanted.
     judges: BTreeMap<RegionId, Tick>,
     /// It is away while a thread works on it.
-    table: Option<Table>,
+    table: Option<(Table, Share)>,
     pace: Pace,
     vigil: Vigil,
     first: Tick,
@@ -90,7 +85,7 @@ impl<'a> Run<'a> {
             feeds: present.clone(),
             present,
             judges: BTreeMap::new(),
-            table: Some(Table::new(all.mirror.world(), filter.clone())),
+            table: Some((Table::new(all.mirror.world(), filter.clone()), watch.share())),
             pace: Pace::default(),
             vigil: Vigil::new(now.unheard),
             first,
@@ -106,10 +101,8 @@ impl<'a> Run<'a> {
         let picture = self.picture(self.first).await?;
         drop(held);
         let (mut stale, mut told) = (picture.stale(&self.watch.filter), self.first);
-        let news = self.news(picture).await;
+        let news = self.news(picture).await?;
         self.watch.room.take();
-        let entities = self.table().len();
-        self.watch.share.claim(entities).map_err(End::Refused)?;
         match is_resumed {
             false => self.updates.tell(news, &stale, true).await?,
             // The reader already has the table as of that tick.
@@ -117,18 +110,17 @@ impl<'a> Run<'a> {
             true => return Err(End::Broken),
         }
         loop {
+            self.hold(0)?;
             let next = self.await_next(told, !stale.is_empty()).await?;
             let (ControlFlow::Continue(tick) | ControlFlow::Break(tick)) = next;
             let picture = self.picture(tick).await?;
             let now_stale = picture.stale(&self.watch.filter);
             if next.is_continue() || (tick == told && now_stale == stale) {
-                self.on_table(picture, Table::note).await;
+                self.on_table(picture, |_, _| ()).await?;
                 continue;
             }
             (stale, told) = (now_stale, tick);
-            let news = self.news(picture).await;
-            let entities = self.table().len();
-            self.watch.share.set(entities);
+            let news = self.news(picture).await?;
             self.updates.tell(news, &stale, false).await?;
         }
     }
@@ -226,7 +218,7 @@ impl<'a> Run<'a> {
     /// Gives each region a feed that still has the last tick: that of the present, if it will do.
     async fn choose_feeds(&mut self) -> Result<(), End> {
         let (all, last) = (&self.watch.all, self.last.0);
-        let (table, mut lost) = (self.table.as_ref().expect("the table is back"), Vec::new());
+        let ((table, _), mut lost) = (self.table.as_ref().expect("the table is back"), Vec::new());
         for (feed, present) in self.feeds.iter_mut().zip(&mut self.present) {
             let (region, is_read) = (feed.region(), table.has_read(feed.region()));
             if is_read && feed.failure().is_some() {
@@ -252,26 +244,36 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    async fn news(&mut self, picture: Picture) -> News {
-        self.on_table(picture, Table::news).await
+    async fn news(&mut self, picture: Picture) -> Result<News, End> {
+        let news = self.on_table(picture, Table::news).await?;
+        self.hold(news.bytes()).map(|()| news)
     }
 
-    fn table(&self) -> &Table {
-        self.table.as_ref().expect("the table is back")
+    /// Has its share cover the table, and so many bytes besides.
+    fn hold(&mut self, bytes: usize) -> Result<(), End> {
+        let (table, share) = self.table.as_mut().expect("the table is back");
+        share.claim(table.bytes() + bytes).map_err(End::Refused)?;
+        share.reserved = 0;
+        Ok(())
     }
 
+    /// Has the table note the picture, and then do the work.
     async fn on_table<T: Send + 'static>(
         &mut self,
         picture: Picture,
         work: impl FnOnce(&mut Table, &Picture) -> T + Send + 'static,
-    ) -> T {
-        let mut table = self.table.take().expect("the table is back");
+    ) -> Result<T, End> {
+        let (mut table, mut share) = self.table.take().expect("the table is back");
         let is_joined = picture.views(&self.watch.filter).any(|it| !table.has_read(it.region()));
         let is_heavy = is_joined || table.len() > LIGHT_ENTITIES_MAX;
-        let work = move || (work(&mut table, &picture), table);
-        let (result, table) = if is_heavy { heavy(work).await } else { work() };
+        let work = move || {
+            table.note_within(&picture, &mut share)?;
+            Ok((work(&mut table, &picture), (table, share)))
+        };
+        let (result, table) =
+            if is_heavy { heavy(work).await } else { work() }.map_err(End::Refused)?;
         self.table = Some(table);
-        result
+        Ok(result)
     }
 }
 

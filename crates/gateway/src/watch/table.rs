@@ -8,10 +8,15 @@ use smallvec::SmallVec;
 
 use super::{edges::Edges, updates::News};
 use crate::{
+    budget::Share,
+    error::Result,
     filter::Filter,
     mirror::{Change, Picture, View},
     seen::Seen,
 };
+
+/// What an entity takes while it is looked at, and its reader is told of it.
+const TELLING_BYTES: usize = Seen::KEPT_BYTES + 2 * size_of::<(EntityId, Version)>();
 
 pub struct Table {
     filter: Filter,
@@ -70,6 +75,24 @@ impl Table {
 
     pub fn len(&self) -> usize {
         self.shown.len()
+    }
+
+    /// What it takes between updates.
+    pub fn bytes(&self) -> usize {
+        let ids = self.unsure.capacity() + self.uncertain.capacity() + 4 * self.doubled.len();
+        let maps = map_bytes(&self.shown) + map_bytes(&self.leads) + map_bytes(&self.left);
+        maps + self.cut.values().map(Edges::bytes).sum::<usize>() + ids * size_of::<EntityId>()
+    }
+
+    /// [`Self::note`], unless the share cannot grow to what it would take to tell of it all.
+    pub fn note_within(&mut self, picture: &Picture, share: &mut Share) -> Result<()> {
+        let joining = picture.views(&self.filter).filter(|view| !self.has_read(view.region()));
+        let joining: usize = joining.map(|view| view.count(&self.filter)).sum();
+        if joining > 0 {
+            share.claim(self.bytes() + joining * TELLING_BYTES)?;
+        }
+        self.note(picture);
+        share.claim(self.bytes() + (self.leads.len() + self.unsure.len()) * TELLING_BYTES)
     }
 
     pub fn has_read(&self, region: RegionId) -> bool {
@@ -165,7 +188,10 @@ impl Table {
                 put.push(seen);
             }
         }
-        self.left.clear();
+        self.left = FxHashMap::default();
+        // A crowd that has passed gives its memory back.
+        self.shown.shrink_to(4 * self.shown.len());
+        self.unsure.shrink_to(4 * self.unsure.len());
         (put, gone)
     }
 
@@ -227,6 +253,10 @@ impl Table {
         let newest = copies.max_by_key(|copy| copy.entity.hops);
         newest.filter(|copy| copy.entity.hops > seen.entity.hops).unwrap_or(seen)
     }
+}
+
+pub fn map_bytes<K, V>(map: &FxHashMap<K, V>) -> usize {
+    map.capacity() * 8 / 7 * (size_of::<(K, V)>() + 1)
 }
 
 fn note_handoff(left: &mut FxHashMap<EntityId, Seen>, seen: Seen) {

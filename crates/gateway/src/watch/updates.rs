@@ -1,22 +1,29 @@
 //! What a watch sends, in messages that are small enough.
 
 use std::{
+    mem,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     vec,
 };
 
 use baton_protocol::{EntityId, Tick, World};
+use prost::Message;
 use tokio::sync::mpsc::Sender;
 
-use super::Cursors;
+use super::{Cursors, run::End};
 use crate::{
+    answers::READER_TIME,
     api::{self, outgoing},
+    budget::{Budget, Share},
     error::Error,
     seen::Seen,
 };
+
+/// As JSON, a message takes about so many times what it does as protobuf.
+const ENCODED_GROWTH: usize = 4;
 
 pub struct News {
     pub tick: Tick,
@@ -26,18 +33,33 @@ pub struct News {
     pub uncertain: Vec<EntityId>,
 }
 
-pub struct ReaderLeft;
+impl News {
+    /// What it takes while it waits for a slow reader.
+    pub fn bytes(&self) -> usize {
+        let Self { put, gone, set_aside, uncertain, .. } = self;
+        (put.len() + set_aside.len()) * Seen::KEPT_BYTES
+            + (gone.capacity() + uncertain.capacity()) * size_of::<EntityId>()
+    }
+}
 
 pub struct Updates {
     reader: Sender<Result<api::Update, Error>>,
+    budget: Budget,
+    /// It covers the last update, which takes so many bytes, and the one before. Those may still be on their way out.
+    sent: Mutex<(Share, usize)>,
     world: Arc<World>,
     world_id: String,
     told: AtomicU64,
 }
 
 impl Updates {
-    pub fn new(world: Arc<World>, reader: Sender<Result<api::Update, Error>>) -> Self {
-        Self { reader, world_id: world.id().to_string(), world, told: 0.into() }
+    pub fn new(
+        world: Arc<World>,
+        share: Share,
+        reader: Sender<Result<api::Update, Error>>,
+    ) -> Self {
+        let (budget, world_id) = (share.budget().clone(), world.id().to_string());
+        Self { reader, budget, sent: (share, 0).into(), world, world_id, told: 0.into() }
     }
 
     /// How many messages it has sent.
@@ -45,19 +67,36 @@ impl Updates {
         self.told.load(Relaxed)
     }
 
-    /// Waits for as long as the reader takes.
+    /// By an update's first message, since only two of them are on their way at once.
+    fn hold(&self, update: &api::Update) -> Result<(), End> {
+        let entities = update.entities.len() + update.set_aside.len();
+        let bytes = entities * size_of::<api::Entity>() + ENCODED_GROWTH * update.encoded_len();
+        let bytes = if update.more { 2 * bytes } else { bytes };
+        let (share, last) = &mut *self.sent.lock().expect("counting does not panic");
+        share.claim(mem::replace(last, bytes) + bytes).map_err(End::Refused)?;
+        share.reserved = 0;
+        Ok(())
+    }
+
+    /// Waits for as long as the reader takes, unless others need the memory.
     pub async fn tell(
         &self,
         News { tick, put, gone, set_aside, uncertain }: News,
         stale: &[api::Stale],
         mut reset: bool,
-    ) -> Result<(), ReaderLeft> {
+    ) -> Result<(), End> {
         let (mut put, mut aside) = (put.into_iter(), set_aside.into_iter());
         let (mut gone, mut uncertain) = (gone.into_iter(), uncertain.into_iter());
         let take_part = |rest: &mut vec::IntoIter<Seen>| {
             outgoing::entities(&self.world, tick, &api::take_part(rest, Seen::extra_bytes)).entities
         };
+        let mut is_first = true;
         loop {
+            let place = tokio::select! {
+                biased;
+                place = self.reader.reserve() => place.map_err(|_| End::ReaderLeft)?,
+                why = self.budget.needed_after(READER_TIME) => return Err(End::Refused(why)),
+            };
             let (entities, set_aside) = (take_part(&mut put), take_part(&mut aside));
             let [ids, doubts] = [&mut gone, &mut uncertain]
                 .map(|rest| Vec::from_iter(api::take_part(rest, |_| 0).into_iter().map(|id| id.0)));
@@ -75,7 +114,10 @@ impl Updates {
                 set_aside,
                 uncertain: doubts,
             };
-            self.reader.send(Ok(update)).await.map_err(|_| ReaderLeft)?;
+            if mem::take(&mut is_first) {
+                self.hold(&update)?;
+            }
+            place.send(Ok(update));
             self.told.fetch_add(1, Relaxed);
             reset = false;
             if !more {

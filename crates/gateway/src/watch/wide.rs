@@ -59,7 +59,7 @@ impl<'a> WideRun<'a> {
     pub async fn follow(mut self) -> Result<(), End> {
         let tick_hz = self.watch.all.mirror.world().tick_hz();
         let mut table = WideTable::new(self.watch.filter.clone(), tick_hz);
-        let (mut tick, mut told) = (self.last.0, None);
+        let (mut tick, mut told, mut share) = (self.last.0, None, self.watch.all.budget.share());
         loop {
             let picture = self.picture(tick).await?;
             tick = picture.tick();
@@ -67,10 +67,7 @@ impl<'a> WideRun<'a> {
             if told.as_ref().is_none_or(|(at, was)| (*at, was) != (tick, &stale)) {
                 let news;
                 (news, table) = heavy(move || (table.news(&picture), table)).await;
-                if told.is_none() {
-                    self.watch.share.claim(table.len()).map_err(End::Refused)?;
-                }
-                self.watch.share.set(table.len());
+                share.claim(table.bytes() + news.bytes()).map_err(End::Refused)?;
                 self.updates.tell(news, &stale, told.is_none()).await?;
             }
             let is_stale = !told.insert((tick, stale)).1.is_empty();

@@ -2,10 +2,10 @@
 
 use std::mem;
 
-use baton_protocol::{EntityId, Motion, Point};
+use baton_protocol::{Entity, EntityId, Motion, Point};
 use rustc_hash::FxHashMap;
 
-use super::updates::News;
+use super::{table::map_bytes, updates::News};
 use crate::{filter::Filter, mirror::Picture, seen::Seen};
 
 /// Each place is rounded by itself, so a reader's reckoning may be out by this much.
@@ -23,8 +23,8 @@ impl WideTable {
         Self { filter, tick_hz, shown: FxHashMap::default() }
     }
 
-    pub fn len(&self) -> usize {
-        self.shown.len()
+    pub fn bytes(&self) -> usize {
+        map_bytes(&self.shown) + self.shown.len() * size_of::<Entity>()
     }
 
     pub fn news(&mut self, picture: &Picture) -> News {

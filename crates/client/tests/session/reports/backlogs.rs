@@ -67,3 +67,22 @@ fn a_report_gets_its_turn_behind_a_steady_backlog_of_commands() {
     assert!(bench.last_word(ticket).is_some(), "later commands have gone ahead");
     assert_eq!(counts(bench.tally(ticket)), [1, 0, 0]);
 }
+
+#[test]
+fn keys_that_do_not_fit_are_forgotten_and_keep_their_entities() {
+    let mut bench = bench();
+    let report = |bench: &mut Bench, x_m| {
+        let tick = bench.ask(|session, now| session.time(now).tick);
+        let rows = (0..200).map(|n| parked(&format!("phone {n}"), x_m, tick));
+        let ticket = bench.begin_report(US, rows.collect(), 0);
+        // Those with a row under way are kept, whatever room there is.
+        assert_eq!(bench.ask(|session, _| session.keep_within(0)), 0);
+        assert_eq!(counts(bench.tally(ticket)), [200, 0, 0]);
+        bench.run_ticks(2);
+        let all = bench.ask(|session, _| session.keep_within(usize::MAX));
+        let kept = bench.ask(|session, _| session.keep_within(all / 2));
+        assert!((all / 4..=all / 2).contains(&kept) && all > 200 * 300, "{kept} of {all}");
+    };
+    [50, 60, 70].into_iter().for_each(|x_m| report(&mut bench, x_m));
+    assert_eq!(bench.births().len(), 200);
+}

@@ -136,7 +136,8 @@ async fn readers_of_a_forgotten_tick_share_one_more_copy_and_unread_regions_are_
 #[tokio::test(start_paused = true)]
 async fn answers_that_are_not_read_hold_up_no_other_and_are_whole_when_they_are_read() {
     let history = Arc::new(play(&mut Dice::seed_from_u64(0)));
-    let (view, answers) = (View::new(history.sheet(RegionId(0)), Tick(0)).unwrap(), Answers::new());
+    let (view, answers) =
+        (View::new(history.sheet(RegionId(0)), Tick(0)).unwrap(), Answers::new(Default::default()));
     let long = vec![view.get(EntityId(0)).unwrap(); 50_000];
     let mut unread = Vec::new();
     for _ in 0..30 {

@@ -282,7 +282,7 @@ fn a_watch_whose_regions_fail_for_good_ends_or_names_them() {
             let outside = Outside::new(&history, Dice::seed_from_u64(0));
             let time = Timekeeper::new(outside.clone(), TIMEOUT);
             tokio::spawn(time.clone().keep_time());
-            let watches = Watches::new(Mirror::new(outside.clone()), TIMEOUT);
+            let watches = Watches::new(Mirror::new(outside.clone()), Default::default(), TIMEOUT);
             let watch = watches.admit(Filter::all(&history.fixture.world), 100).await.unwrap();
             let mut updates = watch.follow(&time, None).await.unwrap();
             updates.next().await.unwrap().unwrap();
