@@ -1,0 +1,13 @@
+# B3623. A closure is silently ignored after SUMO's network is rebuilt
+
+**State:** open
+
+**Found by.** A tester of the connectors, on real processes.
+
+**How it showed.** After a restart with other edge ids, 8 or 9 cars drove along the closed street. A second scenario under the same `--name` would do likewise.
+
+**Cause.** The log of closures has edge ids and names no network, and its entry hides the standing closure.
+
+**Proposed fix.** Log the geometry.
+
+**Tests.** None. There was no time to write one.

@@ -1,0 +1,13 @@
+# B3624. A branch forgets SUMO's past closures
+
+**State:** open
+
+**Found by.** A tester of the connectors, on real processes.
+
+**How it showed.** When `baton-sumo` began in a branch, 14 of its 21 cars vanished, and two leapt by up to 168 m.
+
+**Cause.** The log of closures is kept by the world's id.
+
+**Proposed fix.** Begin with the parent's log, up to the branch's tick.
+
+**Tests.** None. There was no time to write one.

@@ -1,0 +1,13 @@
+# B3646. A replay has no held borders
+
+**State:** open
+
+**Found by.** A tester of the map, in Chromium, at format 11.
+
+**How it showed.** `held_borders` was empty where the snapshot had 1,860 held entities, and the live map had shown three borders.
+
+**Cause.** Not traced.
+
+**Proposed fix.** Work them out from the replayed regions' open releases.
+
+**Tests.** None. There was no time to write one.

@@ -1,0 +1,13 @@
+# G3632. Python's drawings in a pause raise the wrong error
+
+**State:** open
+
+**Found by.** A tester of the connectors, on real processes.
+
+**How it showed.** `draw` and `erase` raise a bare `ImpossibleError`, where the package's README promises `NotRunningError`.
+
+**Cause.** `from_call` in `errors.py` ignores `baton-code`.
+
+**Proposed fix.** Go by that code where there is one.
+
+**Tests.** None. There was no time to write one.

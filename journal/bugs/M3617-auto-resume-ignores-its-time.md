@@ -1,0 +1,13 @@
+# M3617. `baton clock auto-resume` ignores `--at`
+
+**State:** open
+
+**Found by.** A tester of the control plane, on real processes.
+
+**How it showed.** An order for an hour later resumed the world at once after an outage. `--off --at` also acts at once.
+
+**Cause.** The clock's entry does not keep the order's time.
+
+**Proposed fix.** Refuse `--at` for this order. Keeping the time would change the stored entry.
+
+**Tests.** None. There was no time to write one.

@@ -1,0 +1,13 @@
+# M3619. The alert for a liar cannot be ended once it is replaced
+
+**State:** open
+
+**Found by.** A tester of the control plane, on real processes.
+
+**How it showed.** A liar was replaced, as `baton status` advises. The critical `BatonMisbehaviourProven` went on firing through restarts, and `pardon` answered that the server is retired.
+
+**Cause.** `standing_offences` keeps retired servers, and so does `gateway/src/offences.rs`.
+
+**Proposed fix.** Leave retired servers out of the gauges.
+
+**Tests.** None. There was no time to write one.

@@ -1,0 +1,13 @@
+# R3600. Riders who are removed with their bus are counted where they boarded
+
+**State:** open
+
+**Found by.** A tester of the operator's tools and one who directed an exercise, on real processes.
+
+**How it showed.** One batch removed 40 riders and then their bus, inside a shelter. `baton report` said that nobody had arrived there. `export` misplaces each event of a rider in the tick in which its vehicle is removed or released, at worst by 1,271 m.
+
+**Cause.** `audit/src/orders.rs` and `happenings.rs` work out a leaver's place after the whole tick. Its vehicle has gone by then, so `carrier` falls back on the rider's own motion, which is where it boarded.
+
+**Proposed fix.** Have the replay give each leaver with the place that it had when it was taken out, and delete both tables of leavers.
+
+**Tests.** None. There was no time to write one.

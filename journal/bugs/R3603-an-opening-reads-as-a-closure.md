@@ -1,0 +1,13 @@
+# R3603. `baton orders` shows an opening as a closure
+
+**State:** open
+
+**Found by.** A tester who directed an exercise, on real processes.
+
+**How it showed.** Reopening a region reads `close region 0`. A withdrawn invitation reads `invite id 0`, and an erased name `label id 0, priority "unspecified"`.
+
+**Cause.** `baton/src/order_logs.rs` prints an order's fields, and drops the empty ones. The report uses these words too, for orders that are only in the log.
+
+**Proposed fix.** Word each verb properly, in one place for both commands.
+
+**Tests.** None. There was no time to write one.

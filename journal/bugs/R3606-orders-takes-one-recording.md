@@ -1,0 +1,13 @@
+# R3606. `baton orders` takes no second recording
+
+**State:** open
+
+**Found by.** A tester who directed an exercise, on real processes.
+
+**How it showed.** The manual says that every command that reads a recording takes `--with`. `baton orders` refuses it, so it lacks the outcomes in another recorder's regions.
+
+**Cause.** `commands/orders.rs` has a path of its own.
+
+**Proposed fix.** Give it the options of `RecordingPath`.
+
+**Tests.** None. There was no time to write one.
