@@ -5,10 +5,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use baton_protocol::{Act, Amendment, Bill, Hashed, Party, ProofError, is_witnessed};
+use baton_protocol::{Act, Amendment, Bill, Hashed, Moment, Party, ProofError, is_witnessed};
 
 use super::Chamber;
-use crate::tuning::council::ABSENCE_LASTS_US;
+use crate::tuning::council::{ABSENCE_LASTS_US, SUCCESSORS_AWAITED};
 
 #[derive(Default)]
 pub(super) struct Bills {
@@ -17,6 +17,8 @@ pub(super) struct Bills {
     checked: BTreeMap<Party, Arc<Act>>,
     /// The first that was checked, with its parts.
     pub first: Option<(Arc<Act>, Vec<Arc<Bill>>)>,
+    /// The council's own, which upgrades an older world, and since when it has been due.
+    upgrade: Option<(Arc<Act>, Moment)>,
 }
 
 impl Bills {
@@ -61,7 +63,9 @@ impl Bills {
     }
 
     pub fn has_checked(&self, act: &Arc<Act>) -> bool {
-        self.checked.values().chain(self.first.iter().map(|(first, _)| first)).any(|it| it == act)
+        let first = self.first.iter().map(|(first, _)| first);
+        let upgrade = self.upgrade.iter().map(|(upgrade, _)| upgrade);
+        self.checked.values().chain(first).chain(upgrade).any(|it| it == act)
     }
 
     /// Drops them all once the first can no longer be enacted, and adds any that is the council's own.
@@ -71,9 +75,15 @@ impl Bills {
         }
         self.checked.retain(|_, act| !has_lapsed(chamber, &act.amendment));
         let own = Amendment::upgrading(chamber.world, chamber.world.edition());
+        let since = self.upgrade.take().map_or(chamber.now, |(_, since)| since);
         if let Some(own) = own.filter(|it| chamber.entry.may_enact(it)) {
             let act = Act { amendment: Hashed::new(own), seals: Vec::new(), closings: Vec::new() };
-            self.first = Some((Arc::new(act), Vec::new()));
+            let (act, _) = self.upgrade.insert((Arc::new(act), since));
+            // A replacement that is under way ends first, in the epoch that its operators expect.
+            let is_replacing = chamber.world.edition().promises().next().is_some();
+            if !is_replacing || chamber.now >= since + SUCCESSORS_AWAITED {
+                self.first = Some((act.clone(), Vec::new()));
+            }
         }
     }
 }
@@ -102,4 +112,48 @@ fn continues(begun: &Bill, part: &Bill) -> bool {
     let ends = begun.closings.last().zip(part.closings.first());
     begun.amendment == part.amendment
         && ends.is_some_and(|(last, next)| last.header.region < next.header.region)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::{testing::Fixture, *};
+
+    use super::*;
+
+    #[test]
+    fn an_upgrade_waits_for_a_successor_but_not_for_ever_and_any_seat_may_vote_for_it() {
+        let mut fixture = Fixture::with(2, 1, 1, |_, _| Vec::new(), |it| it.format = Format(11));
+        let mut promising = fixture.replacement(ServerId(3), 50);
+        for clause in &mut promising.clauses {
+            if let Clause::Reseat { region, seat, server } = *clause {
+                *clause = Clause::Promise { region, seat, server };
+            }
+        }
+        let (world, mut bills) = (fixture.world.clone(), Bills::default());
+        let mut verifier = Verifier::new(world.clone());
+        verifier.learn(fixture.enact(fixture.bill(promising, &[0, 1, 2, 3]))).unwrap();
+        let (enacted, next_edition) = (EditionId(1), EditionId(1));
+        let entry =
+            &Hashed::new(ClockEntry { enacted, next_edition, ..(**world.first_entry()).clone() });
+        let is_proposed = |now| {
+            let chamber = Chamber {
+                world: &world,
+                now,
+                unix_us: 0,
+                entry,
+                frontier: None,
+                unrecorded: None,
+                overruns: &Default::default(),
+                sightings: &Default::default(),
+                charges: &[],
+                verifier: &mut verifier,
+                effects: &mut Vec::new(),
+            };
+            bills.review(&chamber);
+            assert!(bills.has_checked(&bills.upgrade.as_ref().unwrap().0));
+            bills.to_enact(&chamber).is_some()
+        };
+        let times = [0, 1, 2].map(|halves| Moment(7) + SUCCESSORS_AWAITED * halves / 2);
+        assert_eq!(times.map(is_proposed), [false, false, true]);
+    }
 }
