@@ -38,6 +38,8 @@ No message changed, and a command still has one copy outstanding.
 1. **A copy waits for its list's whole life,** unless it is called off. A shorter wait could end before a late list was played, and so miss an entity that was there. That is what broke the outsider's C4 in the first fix of G1001.
 2. **The chase does not lapse while a release is open.**
 3. **An answer shows a move that no notice has.** From the region in which the entity was last live, `Missed`, `NotHere` and `Awaited` each say that it has left. After two moves, copies wait where it was last seen.
+   `NotHere` counts only for a copy that took over three ticks. At first it always did, so one crossing counted twice, and a town's command waited 2 s in vain in seed 1000000000100.
+   Leaving the count to the search mended that too, but failed the rider on a shuttle.
 4. **A return with no notice is a refusal.** That is `Missed` where it was live before the pin, or a search that finds it back in the source of its release.
 5. **A refused entity is awaited for 200 ticks,** where it was 32. `Awaited` starts a search, and the wait is called off when the entity is seen elsewhere.
 

@@ -337,7 +337,8 @@ impl Pursuit {
                 return self.on_move(self.place.crossing(route.region, to), tick);
             }
             Obstacle::NotHere if is_news => {
-                if has_left {
+                // After a quick copy, the search is in time to show that crossing, and would count it again.
+                if has_left && tick.since(pin) > PROMPT_TRIES {
                     self.on_slip(tick);
                 }
                 (self.place.basis, self.is_located) = (Basis::Guess, false);
@@ -462,6 +463,15 @@ mod tests {
             pursuit.on_obstacle(Obstacle::Crossing(B), copy, arrived.next(), 0);
         }
         assert_eq!(pursuit.route(0, Tick(13)), Some(FROM_A));
+    }
+
+    #[test]
+    fn a_quick_miss_and_the_word_of_its_release_are_one_crossing() {
+        let mut pursuit = Pursuit::new(Place::live(A, Tick(1)), true);
+        pursuit.on_obstacle(Obstacle::NotHere, (Route::to(A), Tick(38)), Tick(39), 0);
+        let reach = pursuit.search(1).unwrap();
+        pursuit.on_lead((reach, Lead::Released { source: A, to: B, tick: Tick(40) }), 1, true);
+        assert_eq!(pursuit.route(2, Tick(40)), None);
     }
 
     /// A block has shown the release from A to B at tick 10. At tick 20, B says that it has sent it on to C.

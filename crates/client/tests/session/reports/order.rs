@@ -367,12 +367,24 @@ fn an_abandoned_retirement_that_applies_late_does_not_swallow_a_later_report() {
 /// The ticks of the removal come round again, and it accounts for none of them.
 #[test]
 fn a_removal_from_an_outage_lets_no_abandoned_retirement_swallow_a_later_report() {
+    let mut bench = resumed_after(4_000, |now| removal("a", now));
+    bench.run_ticks(5);
+    bench.group(WEST).holds_lists_ms = 500;
+    let id = bench.send(Order::Entity(FIRST, Action::Retire)).id;
+    bench.run_until(|it| it.groups[WEST.index()].waiting() > 0);
+    bench.ask(|session, _| session.abandon(id));
+    assert_eq!(counts(bench.report([parked("a", 150, bench.tick())])), [1, 0, 0]);
+    assert_eq!((bench.answer_to(id), bench.owners()), (Ok(Some(FIRST)), vec![MIDDLE]));
+}
+
+/// The row is given so long into an outage, and the clock then goes back.
+fn resumed_after(after_ms: u64, row: impl FnOnce(Tick) -> KeyRow) -> Bench {
     let mut bench = bench();
     bench.report([parked("a", 10, bench.tick())]);
     bench.groups.iter_mut().for_each(|group| group.is_stalled = true);
     let stopped = bench.group(WEST).region.tip().tick;
-    bench.run_ms(4_000);
-    report_undated(&mut bench, |now| removal("a", now));
+    bench.run_ms(after_ms);
+    report_undated(&mut bench, row);
     let interrupted = ClockState { certified: None, interrupted_at: Some(stopped) };
     say(&mut bench, 0..4, &interrupted);
     bench.run_ms(2_000);
@@ -381,13 +393,7 @@ fn a_removal_from_an_outage_lets_no_abandoned_retirement_swallow_a_later_report(
     bench.go_back_to(stopped);
     say(&mut bench, 0..4, &resumed);
     bench.groups.iter_mut().for_each(|group| group.is_stalled = false);
-    bench.run_ticks(5);
-    bench.group(WEST).holds_lists_ms = 500;
-    let id = bench.send(Order::Entity(FIRST, Action::Retire)).id;
-    bench.run_until(|it| it.groups[WEST.index()].waiting() > 0);
-    bench.ask(|session, _| session.abandon(id));
-    assert_eq!(counts(bench.report([parked("a", 150, bench.tick())])), [1, 0, 0]);
-    assert_eq!((bench.answer_to(id), bench.owners()), (Ok(Some(FIRST)), vec![MIDDLE]));
+    bench
 }
 
 fn report_undated(bench: &mut Bench, row: impl FnOnce(Tick) -> KeyRow) -> Tally {
@@ -402,23 +408,11 @@ fn an_undated_row_from_an_outage_does_not_undo_one_from_after_the_resume() {
     for (after_ms, removes) in
         [300, 900, 4_000].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
-        let mut bench = bench();
-        bench.report([parked("a", 10, bench.tick())]);
-        bench.groups.iter_mut().for_each(|group| group.is_stalled = true);
-        let stopped = bench.group(WEST).region.tip().tick;
-        bench.run_ms(after_ms);
-        report_undated(
-            &mut bench,
-            |now| if removes { removal("a", now) } else { parked("a", 20, now) },
-        );
-        let interrupted = ClockState { certified: None, interrupted_at: Some(stopped) };
-        say(&mut bench, 0..4, &interrupted);
-        bench.run_ms(2_000);
-        let resumed =
-            bench.fixture.clock_after(&interrupted, ClockChange::Resume(None), bench.now().unix_us);
-        bench.go_back_to(stopped);
-        say(&mut bench, 0..4, &resumed);
-        bench.groups.iter_mut().for_each(|group| group.is_stalled = false);
+        let mut bench =
+            resumed_after(
+                after_ms,
+                |now| if removes { removal("a", now) } else { parked("a", 20, now) },
+            );
         for x_m in [30, 150] {
             bench.run_ticks(1);
             assert_eq!(counts(report_undated(&mut bench, |now| parked("a", x_m, now))), [1, 0, 0]);
