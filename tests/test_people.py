@@ -1,5 +1,6 @@
 """People with tokens of their own: their limits, their end, and the log of their orders."""
 
+import contextlib
 import csv
 import http.client
 import json
@@ -8,6 +9,7 @@ import stat
 import subprocess
 import threading
 import time
+import tomllib
 import urllib.error
 
 import baton
@@ -225,6 +227,35 @@ def test_after_kills_of_the_gateway_its_log_names_who_gave_each_order_that_appli
     assert {it["answer"]["outcome"]["applied"]: it["person"] for it in orders} == present
     assert len(present) > 150
     assert "applied at tick" in world.run("orders", "kept")
+
+
+def test_crews_in_a_halted_region_lock_out_no_crew_elsewhere(make_world):
+    world = make_world("--grid", "4x2", "--servers", 8)
+    regions = tomllib.loads((world.folder / "world.toml").read_text())["region"]
+    assert not set(regions[0]["servers"]) & set(regions[3]["servers"])
+    gateway = world.gateway("--timeout", 30)
+    tanker = gateway.spawn("vehicle", 3500, 500, name="Tanker")
+    engines = [gateway.spawn("vehicle", 500, 500, name="Engine") for _ in range(8)]
+    ann = add(world, gateway, "Ann", "--units", "Tanker")
+    crew = add(world, gateway, "Crew", "--units", "Engine")
+    for number in regions[0]["servers"]:
+        world.servers[number].kill()
+
+    def steer(token, unit):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            return status(gateway, token, "/v1/command", {"steer": {"id": unit, "heading_deg": 9}})
+
+    cut_off = [threading.Thread(target=steer, args=[crew, it], daemon=True) for it in engines]
+    for caller in cut_off:
+        caller.start()
+
+    def searches():
+        with gateway.open("/metrics") as response:
+            return b"baton_gateway_searches 8\n" in response.read()
+
+    eventually(searches, "their searches to take every thread")
+    assert steer(ann, tanker) == 200
+    assert all(it.is_alive() for it in cut_off), "her order has waited for theirs"
 
 
 def test_in_a_browser_a_person_sends_and_lends_their_engine_and_no_other(world, gateway, page):

@@ -1,9 +1,10 @@
 //! Finding one entity, with the handoffs that brought it there.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_client::{Error, Found, Handoff, Listed, Patience, VerifiedBlock};
 use baton_protocol::{AgencyId, Edition, EntityId, RegionId, ServerId, Tick};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -23,6 +24,8 @@ use crate::{
 
 const HANDOFFS_MAX: u32 = 100;
 const NAMESAKES_LISTED: usize = 10;
+/// Most searches have ended by then.
+const SINGLE_ROUND_AFTER: Duration = Duration::from_millis(500);
 
 pub async fn find(gateway: &Gateway, request: api::FindRequest) -> Result<api::Found> {
     let limit = request.handoffs.unwrap_or(5);
@@ -158,8 +161,17 @@ fn sole_copy(picture: Picture, filter: Filter) -> Result<Option<Seen>> {
 }
 
 async fn ask_servers(gateway: &Gateway, id: EntityId, has_slipped: bool) -> Result<Vec<RegionId>> {
-    let client = gateway.client()?.clone();
-    search(gateway, move |patience| client.whereabouts(id, has_slipped, &patience)).await
+    let (client, searcher) = (gateway.client()?, gateway.client()?.clone());
+    // Searches of silent regions keep their threads to the end. One round needs none, and finds most entities.
+    let single_round = async {
+        sleep(SINGLE_ROUND_AFTER).await;
+        let _permit = gateway.single_rounds.take(1, gateway.timeout).await.ok()?;
+        client.locate(id).await.ok()
+    };
+    tokio::select! {
+        regions = search(gateway, move |it| searcher.whereabouts(id, has_slipped, &it)) => regions,
+        Some(seen) = single_round => Ok(client.whereabouts_by(id, seen, has_slipped)?),
+    }
 }
 
 /// The servers of the region in which it was seen, and the agency that commanded it then.

@@ -85,7 +85,16 @@ impl Client {
         has_slipped: bool,
         patience: &Patience,
     ) -> Result<Vec<RegionId>, Error> {
-        let (sighting, rivals) = self.search(id, patience)?;
+        self.whereabouts_by(id, self.search(id, patience)?, has_slipped)
+    }
+
+    /// The same, by what [`Self::locate`] has found.
+    pub fn whereabouts_by(
+        &self,
+        id: EntityId,
+        (sighting, rivals): (Sighting, Vec<RegionId>),
+        has_slipped: bool,
+    ) -> Result<Vec<RegionId>, Error> {
         let mut regions = vec![sighting.region];
         match sighting.presence {
             Presence::Retired => return Err(Error::Retired { id, region: sighting.region }),
