@@ -55,6 +55,11 @@ def test_a_proven_liar_is_still_named_until_it_is_pardoned(tmp_path):
         until(lambda: check_status(0, []))
 
 
+def test_a_world_whose_loads_move_is_still_the_one_that_they_make(tmp_path):
+    with unpacked("format-11/special/loaded", tmp_path) as world:
+        assert world.json("check", world.folder)["id"] == world.expected["id"]
+
+
 def test_an_old_disk_is_refused_and_a_check_changes_nothing(tmp_path):
     with unpacked("format-8/never-started", tmp_path) as world:
         before = contents(world.folder)

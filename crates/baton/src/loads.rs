@@ -175,7 +175,8 @@ fn populate(world: &World, region: RegionId, placed: &[Placed]) -> Result<Checkp
         let holding = &mut holdings[agency.index()];
         *holding = holding.plus(Holding::of(&entity));
         ensure!(quotas.admits(*holding), "{name}'s load is over its quota in region {region}");
-        entities.push(StandardRules::set_off(entity, *departs, world.tick_hz()));
+        let format = world.first_edition().format();
+        entities.push(StandardRules::set_off_in(format, entity, *departs, world.tick_hz()));
     }
     Ok(Checkpoint::genesis(region, entities))
 }

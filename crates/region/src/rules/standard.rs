@@ -20,10 +20,17 @@ impl StandardRules {
     /// For a world's genesis: the entity stands where its motion starts until tick `start`, and
     /// then begins its plan. The rest of the motion that it has now is ignored.
     pub fn set_off(entity: Entity, start: Tick, tick_hz: u32) -> Entity {
+        Self::set_off_in(FORMAT, entity, start, tick_hz)
+    }
+
+    /// The same for a world that was made in this format. Its id depends on its genesis.
+    pub fn set_off_in(format: Format, entity: Entity, start: Tick, tick_hz: u32) -> Entity {
         let at = entity.motion.from;
         let walker = Walker { at, now: start, speed: entity.speed, tick_hz };
         let still = Entity { motion: Motion::still(at, start), ..entity };
-        let motion = true_to_plan(&still, tick_hz, |it| walker.follow(it, &it.motion));
+        let leg = |it: &Entity| walker.follow(it, &it.motion);
+        let motion =
+            if format >= Format(12) { true_to_plan(&still, tick_hz, leg) } else { leg(&still) };
         Entity { motion, ..still }
     }
 }
