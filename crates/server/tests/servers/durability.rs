@@ -18,12 +18,31 @@ const CLIENT: Link = Link::Client { agency: AgencyId(0), connection: 0 };
 impl Servers {
     /// A segment is overdue after two seconds.
     fn new(regions: u16) -> Self {
+        Self::with_lease(regions, Limits::default().lease_s)
+    }
+
+    fn with_lease(regions: u16, lease_s: u32) -> Self {
         let short = |Charter { limits, .. }: &mut Charter| {
             (limits.checkpoint_ticks, limits.checkpoint_delay_ticks) = (10, 2);
-            limits.keep_ticks = 20;
+            (limits.keep_ticks, limits.lease_s) = (20, lease_s);
         };
         let fixture = Fixture::with(regions, 1, 1, |_, _| Vec::new(), short).solo();
         Self::start(fixture)
+    }
+
+    /// Two worlds of two regions, each with the bytes that a disk may hold besides. A disk keeps the ticks since
+    /// the council's last entry. In the first world those are no more than it keeps anyway. The second has
+    /// the default lease, and may hold as much more as it does when nothing halts.
+    fn with_each_lease() -> [(Self, usize); 2] {
+        let most_when_calm = |mut servers: Self| {
+            let second = |_| {
+                servers.run(SECOND, |_, _| true);
+                servers.disks.iter().map(|disk| disk.bytes()).max().unwrap()
+            };
+            (0..33).map(second).max().unwrap()
+        };
+        let short = || Self::with_lease(2, 6);
+        [(short(), 0), (Self::new(2), most_when_calm(Self::new(2)) - most_when_calm(short()))]
     }
 
     fn lose_power(&mut self) {
@@ -64,7 +83,7 @@ impl Servers {
 
     /// Halts one region for half a minute by losing the votes that `is_lost` picks, with power
     /// losses on the way. Returns the tick at which it halted, and all votes cast at its height.
-    fn halt(&mut self, is_lost: fn(&Vote) -> bool) -> (Tick, Vec<(Seat, Vote)>) {
+    fn halt(&mut self, besides: usize, is_lost: fn(&Vote) -> bool) -> (Tick, Vec<(Seat, Vote)>) {
         self.run(3 * SECOND + SECOND / 40, |_, _| true);
         let ReplicaStatus { height, tick, .. } = self.replica(0, HALTED);
         let (running, mut votes) = (self.disks[0].bytes(), Vec::new());
@@ -76,7 +95,10 @@ impl Servers {
                 vote.region != HALTED || !is_lost(vote)
             });
             let most = self.disks.iter().map(|disk| disk.bytes()).max().unwrap();
-            assert!(most < 3 * running, "{most} bytes after {second} s, and {running} before");
+            assert!(
+                most < 3 * running + besides,
+                "{most} bytes after {second} s, and {running} before"
+            );
             if second % 10 == 0 {
                 self.lose_power();
             }
@@ -113,7 +135,7 @@ impl Servers {
 #[test]
 fn a_region_that_is_halted_on_a_lock_fills_no_disk_and_then_commits_that_block() {
     let mut servers = Servers::new(2);
-    let (tick, votes) = servers.halt(|vote| vote.kind == VoteKind::Precommit);
+    let (tick, votes) = servers.halt(0, |vote| vote.kind == VoteKind::Precommit);
     let precommits = votes.iter().filter(|(_, vote)| vote.kind == VoteKind::Precommit);
     let locked = Vec::from_iter(precommits.map(|(_, vote)| vote.value));
     assert_eq!(locked, [Some(servers.assert_resumes(tick, false).hash()); 4]);
@@ -122,14 +144,16 @@ fn a_region_that_is_halted_on_a_lock_fills_no_disk_and_then_commits_that_block()
 
 #[test]
 fn a_region_that_goes_on_through_rounds_fills_no_disk_and_never_votes_twice() {
-    let mut servers = Servers::new(2);
-    let (tick, votes) = servers.halt(|vote| matches!(vote.kind, VoteKind::Proposal { .. }));
-    assert!(votes.iter().any(|(_, vote)| vote.round > Round(10)));
-    for (index, (seat, vote)) in votes.iter().enumerate() {
-        assert!(!votes[..index].iter().any(|it| it.0 == *seat && it.1.shares_slot_with(vote)));
+    for (mut servers, besides) in Servers::with_each_lease() {
+        let (tick, votes) =
+            servers.halt(besides, |vote| matches!(vote.kind, VoteKind::Proposal { .. }));
+        assert!(votes.iter().any(|(_, vote)| vote.round > Round(10)));
+        for (index, (seat, vote)) in votes.iter().enumerate() {
+            assert!(!votes[..index].iter().any(|it| it.0 == *seat && it.1.shares_slot_with(vote)));
+        }
+        // The round that was under way must first time out, and late rounds have long timeouts.
+        servers.assert_resumes(tick, true);
     }
-    // The round that was under way must first time out, and late rounds have long timeouts.
-    servers.assert_resumes(tick, true);
 }
 
 #[test]
