@@ -37,7 +37,7 @@ A seat that rejoins in a pause cannot vouch that the pause is final, as before.
 At first each seat had a ration in each region. A liar [went round that](bugs/C3003-a-liar-filled-disks-in-a-pause.md) by taking its request back, and an empty block in place of an adoption was charged to nobody. Requests are not signed, so no block can be charged to a seat.
 
 Now a chain has a bucket of 12 blocks, and 4 more for each region. Every block without ticks takes one. A minute gives one back, and so does a block with ticks.
-A replica refills its bucket when it first sees a reason: a seat's own request, or a reconfiguration. That counts once in each edition, until ticks are played on a full bucket.
+A replica refills its bucket when it first sees a reason: a seat's own request, an adoption, or [a closing](bugs/C3450-a-liar-put-off-a-second-reconfiguration.md). That counts once in each edition, until ticks are played on a full bucket.
 So in one pause and edition a liar gets a refill at each honest mate, and then 1,440 blocks a day. With 20 regions and f = 1, those refills are 276 blocks.
 
 | option | verdict |

@@ -18,8 +18,11 @@ use crate::{
 pub(crate) enum Reason {
     /// That server's own request. One that is passed on is none, or a liar could use up another's refill.
     Rejoin(Role),
-    /// The next edition is due, or a new roster has yet to close the old one.
-    Reconfiguration,
+    /// The next edition is due.
+    Adoption,
+    /// A new roster has yet to close the old one. That is in the same edition as the next adoption, so it must
+    /// not use up the refill of that.
+    Closing,
 }
 
 #[derive(Default)]

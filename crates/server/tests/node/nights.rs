@@ -222,6 +222,26 @@ fn a_leader_cannot_put_off_a_change_of_seats_by_true_blocks_that_hold_nothing() 
     assert!((3..10).contains(&proposed), "the liar has proposed at {proposed} heights");
 }
 
+#[test]
+fn a_liar_that_asks_for_blocks_between_two_reconfigurations_does_not_put_off_the_second() {
+    let (mut crews, _) = paused(Crews::new());
+    crews.switch_off(4);
+    // They seat no newcomer, whose own request would refill the bucket.
+    for edition in [1, 2] {
+        let quotas = Quotas { entities_max: 70 + edition, ..Quotas::DEFAULT };
+        let clause = Clause::Quotas { agency: AgencyId(1), quotas };
+        let amendment = Amendment::to(crews.fixture.world.edition(), vec![clause]);
+        crews.submit(&Request::Bill(crews.fixture.bill(amendment, &[0, 1, 2, 3]).into()));
+        crews.run_ms(3_000);
+        assert_eq!(crews.replica(5, ABROAD).edition.index(), edition as usize);
+        for n in 0..50 {
+            let rejoin = Message::Rejoin(Rejoin { seat: Seat(0), nonce: Hash([n; 32]) });
+            (5..8).for_each(|to| crews.tell(4, to, ABROAD, rejoin.clone()));
+            crews.run_ms(100);
+        }
+    }
+}
+
 /// It is kept from the leader, whose blocks for another's requests therefore leave it out, as a liar's would.
 #[test]
 fn a_request_that_the_leader_leaves_out_is_taken_all_the_same() {
