@@ -26,8 +26,8 @@ pub const FIRST_CLOCK_SEED: u64 = 10_000_000_000;
 const NOTICE: Duration = ms(600);
 /// The clock leaps to a region that is further ahead than this.
 const AHEAD_MAX: Duration = ms(2_000);
-/// Liars that know no script get pauses of up to this long, since groups act in those only after a while.
-const LONG_PAUSE: Duration = ms(20_000);
+/// Liars that know no script get pauses of up to this long, or until the healing, since groups act in those only after a while.
+const LONG_PAUSE: Duration = ms(40_000);
 /// A long storm holds no more ticks than this, so that the commander's commands outlast it.
 const LONG_STORM_TICKS_MAX: f64 = 3_000.0;
 

@@ -42,8 +42,8 @@ const SETTINGS: &Shares = &[(DEFAULT_SEEDS, 200)];
 /// The worlds of liars that know no script. They need no other liars, but gain by sketches and bets.
 const UNSCRIPTED: [&Shares; 5] = [
     &[
-        (FIRST_CLOCK_SEED, 450),
-        (FIRST_AMENDED_SEED, 300),
+        (FIRST_CLOCK_SEED, 400),
+        (FIRST_AMENDED_SEED, 400),
         (FIRST_STANDBY_SEED, 40),
         (FIRST_SUCCESSOR_SEED, 40),
     ],

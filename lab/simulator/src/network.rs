@@ -131,6 +131,8 @@ pub struct Network {
     clients_delayed_until: Moment,
     /// What the liars say is wrong with the frames that they have forged.
     pub forgeries: BTreeMap<Bytes, Forgery>,
+    /// The frames for which each liar that knows no script has been shunned, until it takes note.
+    pub offences: BTreeMap<ServerId, Vec<Bytes>>,
     /// Numbers connections.
     count: u64,
 }
@@ -163,6 +165,7 @@ impl Network {
             weather: Vec::new(),
             clients_delayed_until: Moment(0),
             forgeries: BTreeMap::new(),
+            offences: BTreeMap::new(),
             count: 0,
         }
     }
@@ -274,6 +277,14 @@ impl Network {
                 && weather.covers(Moment(0), from, to.index())
         };
         from < self.servers && self.weather.iter().any(harms)
+    }
+
+    pub fn note_offences(&mut self, events: Vec<LinkEvent>) {
+        for event in events {
+            if let LinkEvent::Frame(Link::Server(from), frame) = event {
+                self.offences.entry(from).or_default().push(frame);
+            }
+        }
     }
 
     pub fn forgery_in(&self, event: &LinkEvent) -> Option<Forgery> {

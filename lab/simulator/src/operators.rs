@@ -21,6 +21,7 @@ pub use standbys::{FIRST_STANDBY_SEED, FIRST_SUCCESSOR_SEED};
 
 use crate::{
     chains::Chains,
+    clock::unix_us,
     dice::{Dice, ms},
     disk::Doom,
     judge::{Failure, Judge, require},
@@ -55,6 +56,8 @@ pub struct Operators {
     /// A server that has been destroyed, and the standby that has been listed for it.
     awaited_takeover: Option<(ServerId, ServerId)>,
     makes_promises: bool,
+    /// Whether they change seats only while the clock stands still.
+    awaits_pauses: bool,
     /// How many they have sent.
     commands: u64,
 }
@@ -63,6 +66,7 @@ impl Operators {
     pub fn new(stage: Arc<Stage>, dice: Dice, makes_promises: bool) -> Self {
         let (verifier, next_draft) = (Verifier::new(stage.world.clone()), stage.due(Tick(5)));
         Self {
+            awaits_pauses: stage.is_unscripted && stage.is_directed && dice.aside().percent(70),
             stage,
             dice,
             verifier,
@@ -160,6 +164,9 @@ impl Operators {
             self.command_under_any_key(now, servers, network, judge);
         }
         if self.drafted.is_some() || self.awaited_takeover.is_some() || now < self.next_draft {
+            return None;
+        }
+        if self.awaits_pauses && judge.clock.schedule.phase_at(unix_us(now)).is_running() {
             return None;
         }
         let (amendment, edition) = self.draft(servers)?;

@@ -103,6 +103,7 @@ pub(crate) enum Count {
     /// The same, by liars that know no script.
     Deeds(Deed),
     DeedsInPauses,
+    HabitsGivenUp,
     /// Forgeries that an honest receiver refused for the right reason, by check and by defect.
     Refused(Check),
     RefusedDefect(Defect),
@@ -116,7 +117,7 @@ impl Count {
             .chain(Fault::iter().map(Self::Fault))
             .chain(Lie::iter().map(Self::Acts))
             .chain(Deed::iter().map(Self::Deeds))
-            .chain([Self::DeedsInPauses])
+            .chain([Self::DeedsInPauses, Self::HabitsGivenUp])
             .chain(Check::iter().map(Self::Refused))
             .chain(Defect::iter().map(Self::RefusedDefect))
             .chain(Path::iter().map(Self::Path))
@@ -132,6 +133,7 @@ impl fmt::Display for Count {
             Self::Acts(lie) => write!(f, "lie.{lie:?}"),
             Self::Deeds(deed) => write!(f, "unscripted.{deed:?}"),
             Self::DeedsInPauses => write!(f, "unscripted.InPauses"),
+            Self::HabitsGivenUp => write!(f, "unscripted.GivenUp"),
             Self::Refused(check) => write!(f, "refused.{check:?}"),
             Self::RefusedDefect(defect) => write!(f, "refused.certificate.{defect:?}"),
             Self::Path(path) => write!(f, "path.{path:?}"),

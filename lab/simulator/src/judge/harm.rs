@@ -100,9 +100,9 @@ impl HarmWatch {
         let (world, (_, first_height, first_edition, since)) = (&self.stage.world, *rest);
         let group = world.edition_named(edition).map_or(&[][..], |it| it.group(region));
         let may_ask = |id: &&ServerId| !self.is_calm || servers[id.index()].repute.has_lied;
-        // An edition's own reasons are its adoption, and the rejoining of its newcomers.
+        // An edition's own reasons are its adoption, its closing, and the rejoining of its newcomers.
         let editions = 1 + edition.index().saturating_sub(first_edition.index());
-        let amended = usize::from(world.edition().id() > EditionId::FIRST) * (1 + world.f());
+        let amended = usize::from(world.edition().id() > EditionId::FIRST) * (2 + world.f());
         let reasons = editions * (group.iter().filter(may_ask).count() + amended);
         let regions = world.edition().siblings(region).len() as u32;
         let most = (1 + reasons as u32) * (BURST + BURST_FOR_A_REGION * regions)

@@ -80,6 +80,16 @@ impl Process {
         let Self::Honest(node) = self else { return 0 };
         node.paths().get(&path).copied().unwrap_or(0)
     }
+
+    /// How often it has begun to ignore a sender.
+    fn refusals(&self) -> u64 {
+        use Path::*;
+        let (whole, signers) = (
+            [RefusedUndecodable, RefusedContent, RefusedSignature],
+            [RefusedTooFewSigners, RefusedRepeatedSigner, RefusedStranger],
+        );
+        whole.into_iter().chain(signers).map(|path| self.times_taken(path)).sum()
+    }
 }
 
 struct Syncing {
@@ -237,12 +247,15 @@ impl Server {
         let (events, clocks) = (network.receive(now, host), self.clock.read(now));
         let mut out = Outbox::new(network, host);
         let woken = !events.is_empty();
+        let mut offences = Vec::new();
         for event in events {
             let is_honest = matches!(process, Process::Honest(_));
             let event = if is_honest { event } else { self.interpreter.plain(event) };
             let forgery = out.network.forgery_in(&event);
             let before = forgery.map(|it| (it, process.times_taken(it.refusal())));
+            let watched = self.stage.is_unscripted.then(|| (event.clone(), process.refusals()));
             process.machine().handle(clocks, event, &mut out);
+            offences.extend(watched.filter(|it| process.refusals() > it.1).map(|it| it.0));
             if let Some((forgery, before)) = before {
                 self.tally.refused(forgery, process.times_taken(forgery.refusal()) - before);
             }
@@ -268,6 +281,7 @@ impl Server {
         self.idle_turns = if idle { self.idle_turns + 1 } else { 0 };
         *frames = out.frames;
         network.heed(now, host, out.wishes);
+        network.note_offences(offences);
         self.attend_to_liar(network);
         Ok(())
     }
@@ -289,6 +303,7 @@ impl Server {
     fn attend_to_liar(&mut self, network: &mut Network) {
         if let Some(Process::Unscripted(liar)) = &mut self.process {
             self.tally += &liar.take_tally();
+            liar.learn_from(&network.offences.remove(&self.id).unwrap_or_default());
         }
         let besides = self.lie_besides();
         let (Some(Process::Liar(liar)), Role::Liar(order)) = (&mut self.process, &self.role) else {

@@ -55,7 +55,13 @@ impl Editor<'_> {
     fn edit(&mut self, letter: &Letter, mut fields: Vec<Field>) -> Option<Vec<Field>> {
         // Numbers and tags decide more than hashes and signatures do.
         let (one, other) = (self.dice.roll(0..fields.len()), self.dice.roll(0..fields.len()));
-        let at = if fields[one].len() <= 8 { one } else { other };
+        let any = if fields[one].len() <= 8 { one } else { other };
+        let at = self
+            .dice
+            .percent(40)
+            .then(|| self.moving_number(letter, &fields))
+            .flatten()
+            .unwrap_or(any);
         let old = number(&fields[at]);
         match self.dice.roll(0..20) {
             0..7 => fields[at] = with_number(&fields[at], self.near(old)),
@@ -65,6 +71,14 @@ impl Editor<'_> {
             _ => self.resize(letter.channel, &mut fields)?,
         }
         Some(fields)
+    }
+
+    /// One that differs in another letter of this kind, as heights, rounds and ticks do.
+    fn moving_number(&mut self, letter: &Letter, fields: &[Field]) -> Option<usize> {
+        let other = self.archive.other_like(letter, self.dice)?.fields();
+        let pairs = fields.iter().zip(&other).take_while(|(a, b)| a.len() == b.len());
+        self.dice
+            .pick(pairs.enumerate().filter(|(_, (a, b))| a.len() <= 8 && a != b).map(|(at, _)| at))
     }
 
     fn near(&mut self, old: u64) -> u64 {

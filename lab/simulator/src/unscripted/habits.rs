@@ -19,7 +19,7 @@ use crate::{
 /// Each kind of letter has a chance of a new habit in this time, so rare kinds get as many as frequent ones.
 const SPELL: Duration = ms(3_000);
 /// There is a chance of a new outburst this often.
-const OUTBURST_SPELL: Duration = ms(400);
+const OUTBURST_SPELL: Duration = ms(200);
 const HABITS_MAX: usize = 12;
 /// More than any channel has variants.
 const TAGS: u8 = 48;
@@ -48,16 +48,19 @@ pub struct Post {
     /// What it was made from, if it is changed and is to be hashed and signed again.
     pub model: Option<Letter>,
     pub delay: Duration,
+    /// The id of the habit that has changed it, or said it unasked.
+    pub habit: Option<u64>,
 }
 
 impl Post {
     pub fn new(to: Link, letter: Letter) -> Self {
-        Self { to, letter, model: None, delay: Duration::ZERO }
+        Self { to, letter, model: None, delay: Duration::ZERO, habit: None }
     }
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Habit {
+    id: u64,
     deed: Deed,
     /// What it is done to. Only the first tag counts for a letter that is made up.
     kind: Kind,
@@ -103,6 +106,8 @@ pub struct Habits {
     begins: Moment,
     awaits_pauses: bool,
     is_paused: bool,
+    /// Whether it gives up a habit for which it is shunned. While it is, none of its other lies is read.
+    is_careful: bool,
     /// The chances in a hundred that a kind of letter is lied about at all, that one is in a spell, and of an outburst.
     breadth: u32,
     eagerness: u32,
@@ -123,6 +128,7 @@ impl Habits {
             begins: now + dice.millis(100..=4_000),
             awaits_pauses: has_pauses && dice.percent(50),
             is_paused: false,
+            is_careful: dice.percent(80),
             breadth: dice.among([15, 40, 100]),
             eagerness: dice.among([20, 50, 100]),
             loudness: dice.among([0, 20, 50, 100]),
@@ -142,6 +148,14 @@ impl Habits {
         self.outbursts.retain(|it| now < it.habit.until);
     }
 
+    pub fn regret(&mut self, id: u64) {
+        if self.is_careful {
+            self.habits.retain(|it| it.id != id);
+            self.outbursts.retain(|it| it.habit.id != id);
+            self.tally.add(Count::HabitsGivenUp, 1);
+        }
+    }
+
     fn is_ready(&self, now: Moment) -> bool {
         now >= self.begins && (self.is_paused || !self.awaits_pauses)
     }
@@ -150,6 +164,7 @@ impl Habits {
         let (dice, some) = (&mut self.dice, |dice: &mut Dice| dice.roll(0..=u64::MAX));
         let (half, quarter) = (some(dice), some(dice) & some(dice));
         let habit = Habit {
+            id: some(dice),
             deed,
             kind,
             until: now + dice.millis(200..=30_000),
@@ -159,7 +174,7 @@ impl Habits {
             differs_by_receiver: dice.percent(40),
             differs_by_letter: dice.percent(if deed == Deed::MakeUp { 80 } else { 40 }),
             is_signed: dice.percent(90),
-            time: dice.millis(5..=2_000),
+            time: dice.millis(10..=2_000),
         };
         tracing::info!(?habit, "took up");
         habit
@@ -175,14 +190,13 @@ impl Habits {
 
     fn consider(&mut self, now: Moment, kind: Kind) {
         use Deed::{Change, Contradict, Delay, Repeat, Withhold};
-        if !self.is_ready(now) {
-            return;
-        }
+        let is_ready = self.is_ready(now);
         let (last, is_chosen) =
             self.kinds.entry(kind).or_insert_with(|| (None, self.dice.percent(self.breadth)));
         let waited = last.replace(now).map_or(SPELL, |last| SPELL.min(now - last));
         let is_due = self.dice.up_to(SPELL) < waited && self.dice.percent(self.eagerness);
-        if *is_chosen && is_due && self.habits.len() < HABITS_MAX {
+        // A kind that has not been sent for a spell marks an unusual state, so every liar tries that.
+        if is_ready && (*is_chosen || waited == SPELL) && is_due && self.habits.len() < HABITS_MAX {
             let deeds = [Withhold, Withhold, Delay, Repeat, Contradict, Change, Change, Change];
             let deed = if kind.0 == Channel::Block { Change } else { self.dice.among(deeds) };
             let habit = self.draw(now, deed, kind);
@@ -238,7 +252,8 @@ impl Habits {
         let letter = self.editor(&mut habit.dice_for(post.to)).change(&post.letter)?;
         let growth = letter.bytes.len().saturating_sub(post.letter.bytes.len());
         self.growth_left = self.growth_left.saturating_sub(growth);
-        Some(Post { letter, model: habit.is_signed.then_some(post.letter), ..post })
+        let model = habit.is_signed.then_some(post.letter);
+        Some(Post { letter, model, habit: Some(habit.id), ..post })
     }
 
     /// What it says of its own accord, on any of these links.
@@ -248,6 +263,9 @@ impl Habits {
             if self.is_ready(now) && self.dice.percent(self.loudness) {
                 let outburst = self.draw_outburst(now);
                 self.outbursts.extend(outburst);
+                if self.outbursts.len() > HABITS_MAX {
+                    self.outbursts.remove(self.dice.roll(0..HABITS_MAX));
+                }
             }
         }
         let mut due = Vec::new();
@@ -277,8 +295,7 @@ impl Habits {
         };
         let cue = self.archive.some_kind(&mut self.dice).filter(|_| self.dice.percent(30));
         let habit = self.draw(now, deed, kind);
-        let outburst = Outburst { habit, cue, is_cued: cue.is_none(), next: now };
-        (self.outbursts.len() < HABITS_MAX).then_some(outburst)
+        Some(Outburst { habit, cue, is_cued: cue.is_none(), next: now })
     }
 
     fn burst_out(&mut self, habit: &Habit, to: Link) -> Option<Post> {
@@ -294,7 +311,7 @@ impl Habits {
             if habit.deed == Deed::Replay { post } else { self.change(habit, post)? }
         };
         self.count(habit);
-        Some(post)
+        Some(Post { habit: Some(habit.id), ..post })
     }
 
     pub fn alarm(&self) -> Moment {

@@ -126,6 +126,13 @@ impl Archive {
         if dice.percent(50) { kept.back() } else { dice.pick(kept) }
     }
 
+    /// Another of this letter's kind, and if there is one, of its length.
+    pub fn other_like(&self, letter: &Letter, dice: &mut Dice) -> Option<&Letter> {
+        let others = self.by_kind.get(&letter.kind())?.iter().filter(|it| *it != letter);
+        let alike = others.clone().filter(|it| it.bytes.len() == letter.bytes.len());
+        dice.pick(alike).or_else(|| dice.pick(others))
+    }
+
     /// Half the time it is a recent one.
     pub fn any(&self, dice: &mut Dice) -> Option<&Letter> {
         if dice.percent(50) {

@@ -1,7 +1,7 @@
 //! The wrapper: it overhears what the node is told, and lets its habits have their way with what the node says.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, Mutex, MutexGuard},
 };
 
@@ -9,6 +9,7 @@ use baton_group::{Envelope, Message};
 use baton_protocol::*;
 use baton_region::{InvalidBlock, Region, Staged};
 use baton_server::{Job, Machine, Node, PeerFrame, ServerError};
+use bytes::Bytes;
 
 use super::{
     forger::Forger,
@@ -19,6 +20,7 @@ use crate::{Tally, dice::Dice};
 
 /// It adds nothing to a queue this long.
 const BACKLOG_BYTES_MAX: usize = 4 << 20;
+const TOLD_MAX: usize = 256;
 
 pub struct UnscriptedLiar {
     node: Node,
@@ -31,6 +33,8 @@ pub struct UnscriptedLiar {
     /// By when each is due, and then in order.
     delayed: BTreeMap<(Moment, u64), (Link, Vec<u8>)>,
     posted: u64,
+    /// The last frames that habits have made, each with its habit.
+    told: VecDeque<(Vec<u8>, u64)>,
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -78,12 +82,21 @@ impl UnscriptedLiar {
             build(region, leader, inputs, outline)
         }));
         let forger = Forger::new(node.world().clone(), me, key);
-        let (links, delayed, posted) = Default::default();
-        Self { node, habits, forger, is_brazen, links, delayed, posted }
+        let (links, delayed, posted, told) = Default::default();
+        Self { node, habits, forger, is_brazen, links, delayed, posted, told }
     }
 
     pub fn take_tally(&mut self) -> Tally {
         std::mem::take(&mut lock(&self.habits).0.tally)
+    }
+
+    /// Honest receivers have shunned it for these frames.
+    pub fn learn_from(&mut self, offences: &[Bytes]) {
+        for (_, habit) in
+            self.told.iter().filter(|(frame, _)| offences.iter().any(|it| it == frame))
+        {
+            lock(&self.habits).0.regret(*habit);
+        }
     }
 
     /// Returns what the node is to see.
@@ -125,10 +138,13 @@ impl UnscriptedLiar {
 
     fn send(&mut self, now: Moment, mut posts: Vec<Post>, out: &mut dyn Outlet) {
         self.forger.mend(&mut posts, self.node.clock().entry(self.node.world()));
-        for Post { to, letter, delay, .. } in posts {
+        for Post { to, letter, delay, habit, .. } in posts {
+            let frame = letter.frame();
+            self.told.extend(habit.map(|habit| (frame.clone(), habit)));
             self.posted += 1;
-            self.delayed.insert((now + delay, self.posted), (to, letter.frame()));
+            self.delayed.insert((now + delay, self.posted), (to, frame));
         }
+        self.told.drain(..self.told.len().saturating_sub(TOLD_MAX));
         while let Some(first) = self.delayed.first_entry().filter(|it| it.key().0 <= now) {
             let (to, frame) = first.remove();
             if out.backlog(to) < BACKLOG_BYTES_MAX {
