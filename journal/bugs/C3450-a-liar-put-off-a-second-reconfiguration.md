@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** Tracing a seed in which [the liar that knows no script](../unscripted-liar.md) had found a planted bug. The chain had made one block fewer than a full bucket allows.
+**Found by.** Tracing a seed of [the liar that knows no script](../unscripted-liar.md), which had failed with another bug planted. The chain had made one block fewer than a full bucket allows.
 
 **How it showed.** After one reconfiguration in a pause, a liar asked to rejoin until the chain's [bucket of blocks without ticks](../blocks-without-ticks.md#the-pace) was empty. The next reconfiguration then waited a minute for each of its blocks, unless it gave that chain a newcomer.
 
