@@ -8,10 +8,10 @@
 
 **Cause.** For an entity that an earlier bridge had left, `recall` only extended the expiry. It took the entity for newer than the memory, though the memory is synced first.
 
-**Fix.** The remembered place is reported, unless the entity has a report from a later tick than the one at which the event came. An event that came while the clock stood still is always reported, since a report from before a stop may be dated beyond it.
+**Fix.** The remembered place is reported, unless the entity has a report from a later tick than the one at which the event came. An event that came while the clock stood still is always reported, since a report from before a stop may be dated beyond it. That undid people's orders, so since B3700 it holds only for a place with which no row has left.
 
 **Other options.** Reporting every remembered place is simpler, but an old copy of the memory would then move every marker back, and each restart would undo people's own orders to markers.
 
-**Cost.** After a restart, one more report for each marker whose last event came in a pause or in the tick of its report.
+**Cost.** See B3700.
 
 **Tests.** `test_a_move_in_a_pause_outlasts_a_kill_though_the_server_repeats_nothing` failed without the fix. `a_remembered_move_is_reported_unless_its_entity_has_a_report_from_after_it` has the rule's bounds.

@@ -8,11 +8,11 @@
 
 **Cause.** A report gives a kind and a label only to a new entity, and nothing compared them later.
 
-**Fix.** When a source changes a thing's kind, name or type, the bridge compares them with its entity's. It relabels the entity, or replaces one of another kind. It does the same for an entity that an earlier bridge left, unless its memory shows that the source has changed nothing.
+**Fix.** When a source changes a thing's kind, name or type, the bridge compares them with its entity's. It relabels the entity, or replaces one of another kind. It does the same for an entity that an earlier bridge left, if its memory shows a change.
 
 **Other options.** Comparing at every packet would undo each name that somebody gives an entity.
 
-**Left.** A name that somebody gave a DIS entity is replaced when the bridge restarts, since that has no memory. A TAK bridge that is killed between hearing a new callsign and giving it leaves the old one.
+**Since.** The first fix erased names that people had given (B3701, B3702), and lost a change at a restart (B3704).
 
 **Cost.** A DIS bridge reads all of its agency's entities after a start, and after each such change. The change shows about a second after the new place.
 

@@ -134,6 +134,26 @@ def test_an_entity_follows_its_sources_name_and_kind_through_a_restart_too(make_
     bridge.kill()
     bridge = Bridge(world, "dis", "--listen", "127.0.0.1:0")
     shown_as("vehicle", "Ambo 3", domain=1)
+    bridge.kill()
+    bridge = Bridge(world, "dis", "--listen", "127.0.0.1:0")
+    shown_as("vehicle", "Ambo 4", domain=1)
+
+
+def test_a_restart_leaves_the_name_and_type_that_somebody_gave(make_world, simulator):
+    world = make_world("--grid", "1x1")
+    gateway = world.gateway(agency="agency-1")
+    bridge = Bridge(world, "dis", "--listen", "127.0.0.1:0")
+    simulator.beats = {tanker(n, domain=1, marking="V"): bridge.address for n in (1, 2)}
+    label = {"name": "Engine 7", "type": "ours"}
+    gateway.json("/v1/command", {"label": {"id": entity(gateway, "dis/17:23:1")["id"], **label}})
+    entity(gateway, "dis/17:23:2")
+    bridge.kill()
+    bridge = Bridge(world, "dis", "--listen", "127.0.0.1:0")
+    simulator.beats = {tanker(n, domain=n, marking="V"): bridge.address for n in (1, 2)}
+    # That shows that it has compared them.
+    entity(gateway, "dis/17:23:2", lambda it: it["kind"] == "aircraft")
+    time.sleep(2)
+    assert entity(gateway, "dis/17:23:1").items() >= label.items()
 
 
 def test_entities_go_out_and_follow_the_clock(make_world, simulator):

@@ -205,6 +205,14 @@ def is_unconfirmed(seen):
     return seen.get("tags") == ["unconfirmed"]
 
 
+def vouch_for(gateway, phone, uid):
+    """A bridge that starts then tags it again, once it has adopted all that it finds."""
+    event = position(uid)
+    event.find("point").set("hae", str(height := entity(gateway, f"tak/{uid}")["altitude_m"] + 1))
+    phone.send(event)
+    entity(gateway, f"tak/{uid}", lambda it: it["altitude_m"] == height and not it.get("tags"))
+
+
 # At one tick a second, the world's answers take as long as on a very busy machine.
 @pytest.mark.parametrize("rate", [(), ("--tick-hz", 1)], ids=["default", "1 Hz"])
 def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky, loop, rate):
@@ -220,6 +228,7 @@ def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky
     eventually(lambda: confirmed(bridge) >= 9 and len(by_key(gateway)) == 1, "the removals")
     kept = entity(gateway, "tak/kept")["id"]
     expected, first = {"tak/kept"}, gateway.json("/v1/snapshot")["tick"]
+    vouch_for(gateway, phone, "kept")
     for placed in ["anew", "other"]:
         bridge.kill()
         phone.send(position(placed))
@@ -227,7 +236,9 @@ def test_a_deleted_marker_stays_so_when_the_bridge_is_restarted(make_world, taky
         bridge = taky.bridge(world, "--only", "in")
         # The server repeats each of the three that are deleted too.
         eventually(lambda it=bridge: heard(it) >= len(expected) + 3, "the greeting")
-        eventually(lambda it=bridge: confirmed(it) >= len(expected), "the greeting's rows")
+        entity(gateway, "tak/kept", is_unconfirmed)
+        # This row leaves after any that the greeting or the memory gave.
+        vouch_for(gateway, phone, "kept")
         eventually(lambda: by_key(gateway).keys() >= expected, "the live markers")
         assert by_key(gateway)["tak/kept"]["id"] == kept
     for tick in range(first, gateway.json("/v1/snapshot")["tick"] + 1):
@@ -314,6 +325,67 @@ def test_a_move_in_a_pause_outlasts_a_kill_though_the_server_repeats_nothing(
     taky.bridge(world, "--only", "in")
     world.run("clock", "resume")
     assert entity(gateway, "tak/fire", lambda it: it["altitude_m"] == 500)["id"] == fire
+
+
+def called(uid, callsign, code="a-f-G-E-V"):
+    event = position(uid, code)
+    event.find("detail/contact").set("callsign", callsign)
+    return event
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_a_restart_undoes_no_order_to_a_marker(make_world, taky, loop, is_repeated):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway, bridge = world.gateway(agency="agency-1"), taky.bridge(world, "--only", "in")
+    world.run("clock", "pause")
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+    phone.send(called("truck", "Truck"))
+    eventually(lambda: heard(bridge), "the event")
+    world.run("clock", "resume")
+    truck = entity(gateway, "tak/truck")
+    goal = {"x_m": truck["x_m"], "y_m": truck["y_m"] + 30}
+    drive = {"id": truck["id"], "speed_mps": 30, "plan": {"goto": goal}}
+    gateway.json("/v1/command", {"drive": drive})
+    entity(gateway, "tak/truck", lambda it: it["y_m"] == approx(goal["y_m"], abs=0.1))
+    phone.send(position("plain"))
+    vouch_for(gateway, phone, "plain")
+    bridge.kill()
+    if not is_repeated:
+        taky.kill()
+        taky.start()
+    taky.bridge(world, "--only", "in")
+    entity(gateway, "tak/plain", is_unconfirmed)
+    Phone(taky, loop).send(position("last"))
+    entity(gateway, "tak/last")
+    assert entity(gateway, "tak/truck", is_unconfirmed)["y_m"] == approx(goal["y_m"], abs=0.1)
+
+
+def test_a_new_type_leaves_the_name_that_somebody_gave(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway = world.gateway(agency="agency-1")
+    taky.bridge(world, "--only", "in")
+    phone.send(called("a", "U.12", "a-u-G-E-V"))
+    first = entity(gateway, "tak/a")
+    gateway.json("/v1/command", {"label": {"id": first["id"], "name": "Engine 7"}})
+    phone.send(called("a", "U.12"))
+    assert entity(gateway, "tak/a", lambda it: it["type"] != first["type"])["name"] == "Engine 7"
+
+
+def test_a_callsign_and_a_kind_that_change_in_a_pause_outlast_a_kill(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway, bridge = world.gateway(), taky.bridge(world, "--only", "in")
+    phone.send(called("a", "Engine 7"), called("b", "b"))
+    eventually(lambda: len(by_key(gateway)) == 2, "both")
+    world.run("clock", "pause")
+    eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "paused", "the pause")
+    phone.send(called("a", "Engine 9"), called("b", "b", "a-h-X-i-f"), position("last"))
+    memory = world.folder / "bridges/agency-1/tak.memory"
+    eventually(lambda: b"tak/last" in memory.read_bytes(), "the memory")
+    bridge.kill()
+    taky.bridge(world, "--only", "in")
+    world.run("clock", "resume")
+    entity(gateway, "tak/a", lambda it: it["name"] == "Engine 9")
+    entity(gateway, "tak/b", lambda it: it["kind"] == "fire")
 
 
 def test_what_cannot_be_saved_waits_and_all_is_unconfirmed_meanwhile(make_world, taky, loop):
@@ -444,9 +516,12 @@ def test_a_restart_changes_nothing_for_events_that_came_out_of_order(make_world,
         entity(
             gateway, key, lambda it, due=altitude_m: is_unconfirmed(it) and it["altitude_m"] == due
         )
+    phone.send(position("plain"))
+    vouch_for(gateway, phone, "plain")
     bridge.kill()
     bridge = taky.bridge(world, "--only", "in")
-    eventually(lambda: confirmed(bridge) >= 2, "the greeting's rows")
+    eventually(lambda: heard(bridge) >= 3, "the greeting")
+    entity(gateway, "tak/plain", is_unconfirmed)
     phone.send(position("later"))
     entity(gateway, "tak/later")
     assert {key: by_key(gateway)[key]["altitude_m"] for key in altitudes} == altitudes
@@ -614,6 +689,33 @@ def test_a_shape_that_is_erased_while_there_is_no_link_leaves_the_phones(
     taky.start()
     phone = Phone(taky, loop)
     phone.run(phone.reader.readuntil(f'uid="{uid}.erased"'.encode()))
+
+
+def test_a_feed_repeats_no_deletion_of_a_shape_that_has_only_left_its_area(make_world, taky, loop):
+    world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
+    gateway = world.gateway()
+    corner = gateway.json("/v1/world")["bounds"]["south_west"]
+
+    def draw(name, east):
+        lon, lat = corner["lon"] + east, corner["lat"] + 0.001
+        line = {"type": "LineString", "coordinates": [[lon, lat], [lon + 0.0001, lat]]}
+        gateway.json(f"/v1/shapes?name={name}", line)
+
+    def deletions_until(uid):
+        return phone.run(phone.reader.readuntil(f'uid="{uid}.erased"'.encode())).decode()
+
+    taky.bridge(world, "--only", "out", "--filter", "bbox_m=0,0,200,200")
+    draw("Front", 0.001)
+    front = phone.next("Front").get("uid")
+    draw("Front", 0.005)
+    deletions_until(front)
+    phone.run(phone.reader.readuntil(b"</event>"))
+    draw("Ford", 0.001)
+    ford = phone.next("Ford").get("uid")
+    world.run("send", "erase", "Ford")
+    deletions_until(ford)
+    # They are repeated from the oldest.
+    assert f"{front}.erased" not in deletions_until(ford)
 
 
 def test_each_direction_can_be_had_alone(make_world, taky, loop):

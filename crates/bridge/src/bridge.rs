@@ -10,7 +10,7 @@ use prometheus::Registry;
 use tokio::runtime::{self, EnterGuard, Runtime};
 
 use crate::{
-    inlet::Inlet,
+    inlet::{Inlet, Protocol},
     memory::{Memory, Record},
     metrics::Metrics,
 };
@@ -84,11 +84,11 @@ impl Bridge {
 
     pub(crate) fn inlet(
         &self,
-        grace: Duration,
+        terms: (Protocol, Duration),
         memory: Option<(Memory, Vec<Record>)>,
     ) -> Arc<Inlet> {
         let world = (self.gateway.clone(), self.client.clone());
-        Inlet::open(world, self.prefix.clone(), self.metrics.clone(), grace, memory)
+        Inlet::open(world, self.prefix.clone(), self.metrics.clone(), terms, memory)
     }
 
     /// What came in by this bridge does not go out by it.

@@ -12,6 +12,7 @@ mod types;
 
 use std::{
     net::{Ipv4Addr, SocketAddr, SocketAddrV4},
+    path::PathBuf,
     sync::Arc,
 };
 
@@ -22,7 +23,8 @@ use tokio::net::UdpSocket;
 
 use crate::{
     Bridge, Dropped, StartError,
-    inlet::Inlet,
+    inlet::{Inlet, Protocol},
+    memory::Memory,
     stalls::{STALL, Wait},
 };
 
@@ -46,11 +48,13 @@ pub struct Settings {
     pub filter: String,
     /// The height above the ellipsoid that is sent for an entity with no altitude.
     pub ground_m: f64,
+    /// The file that keeps each thing's name and type, so that the next bridge knows which have changed.
+    pub memory: PathBuf,
 }
 
 /// Returns the address that it listens on.
 pub fn start(bridge: &Bridge, settings: Settings) -> Result<Option<SocketAddr>, StartError> {
-    let Settings { identity, listen, from, send, interface, filter, ground_m } = settings;
+    let Settings { identity, listen, from, send, interface, filter, ground_m, memory } = settings;
     let _inside = bridge.enter();
     let incoming = listen.map(|address| sockets::listening(address, interface)).transpose()?;
     let outgoing = send.map(|address| sockets::sending(address, interface)).transpose()?;
@@ -72,7 +76,16 @@ pub fn start(bridge: &Bridge, settings: Settings) -> Result<Option<SocketAddr>, 
     }
     Ok(incoming.and_then(|socket| {
         let address = socket.local_addr().ok();
-        tokio::spawn(receive(socket, is_known, identity, bridge.inlet(decode::TIMEOUT, None)));
+        let memory = Memory::open(&memory, bridge.client.world().id()).inspect_err(|error| {
+            tracing::warn!(%error, "with no memory, names and types follow only later changes");
+        });
+        let mut memory = memory.ok();
+        if let Some((_, saved)) = &mut memory {
+            // A branch may have parted before its parent heard these.
+            saved.retain(|(_, it)| it.is_of_this_world());
+        }
+        let inlet = bridge.inlet((Protocol::Dis, decode::TIMEOUT), memory);
+        tokio::spawn(receive(socket, is_known, identity, inlet));
         address
     }))
 }

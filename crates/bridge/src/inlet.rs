@@ -12,7 +12,7 @@ use std::{
 use baton_client::{Client, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
 use baton_protocol::{
-    Action, COMMANDS_LIFETIME_TICKS, EntityId, EntityKey, LabelChange, Order, RegionId, Tick,
+    Action, COMMANDS_LIFETIME_TICKS, EntityId, EntityKey, LabelChange, Order, Phase, RegionId, Tick,
 };
 use tokio::{
     task::block_in_place,
@@ -39,6 +39,12 @@ const ADOPTION_DELAY: Duration = Duration::from_secs(3);
 /// A search for labels reads all of the agency's entities, so it takes this share of the time at most.
 const RESTS_PER_SEARCH: u32 = 10;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Protocol {
+    Dis,
+    Tak,
+}
+
 pub struct Inlet {
     gateway: Arc<Gateway>,
     client: Arc<Client>,
@@ -48,7 +54,8 @@ pub struct Inlet {
     tracks: Mutex<Tracks>,
     stopwatch: Mutex<Stopwatch>,
     stalls: Mutex<Stalls>,
-    /// DIS needs none, since nothing repeats its packets.
+    protocol: Protocol,
+    /// A DIS bridge can do without, since its source soon says everything again.
     memory: Option<tokio::sync::Mutex<Memory>>,
 }
 
@@ -59,7 +66,7 @@ impl Inlet {
         (gateway, client): (Arc<Gateway>, Arc<Client>),
         prefix: String,
         metrics: Metrics,
-        grace: Duration,
+        (protocol, grace): (Protocol, Duration),
         memory: Option<(Memory, Vec<Record>)>,
     ) -> Arc<Self> {
         let (memory, saved) = memory.unzip();
@@ -78,10 +85,13 @@ impl Inlet {
             tracks,
             stopwatch: Mutex::new(Stopwatch::stopped()),
             stalls: Mutex::new(Stalls::new(Instant::now())),
+            protocol,
             memory: memory.map(Into::into),
         });
         if inlet.memory.is_some() {
             tokio::spawn(inlet.clone().keep_saving());
+        }
+        if protocol == Protocol::Tak {
             tokio::spawn(inlet.clone().outlast_earlier_tags());
         }
         tokio::spawn(inlet.clone().keep_labelling());
@@ -221,7 +231,7 @@ impl Inlet {
     async fn keep_saving(self: Arc<Self>) {
         loop {
             let is_saved = self.save().await;
-            lock(&self.tracks).note_saving(is_saved);
+            lock(&self.tracks).note_saving(is_saved || self.protocol == Protocol::Dis);
             sleep(if is_saved { GLANCE } else { RETRY_REJECTED }).await;
         }
     }
@@ -245,7 +255,7 @@ impl Inlet {
 
     /// A report gives a kind and a label only to a new entity.
     async fn keep_labelling(self: Arc<Self>) {
-        let is_tak = self.memory.is_some();
+        let is_tak = self.protocol == Protocol::Tak;
         let ours = Selection::of_own_agency(self.gateway.clone(), self.client.clone());
         let mut rest = RETRY;
         loop {
@@ -311,7 +321,7 @@ impl Inlet {
     async fn report(self: Arc<Self>, rows: Vec<KeyRow>) {
         // The next bridge would undo what the world has and the memory lacks.
         let is_disk_failing = lock(&self.tracks).is_disk_failing();
-        if is_disk_failing || !self.save().await {
+        if self.protocol == Protocol::Tak && (is_disk_failing || !self.save().await) {
             let retry_at = self.now() + RETRY;
             for row in &rows {
                 self.metrics.count_report(Some("the memory cannot be saved"));
@@ -355,6 +365,11 @@ impl Inlet {
                 // A report from before a stop may be dated beyond it, so no tick dates what came in one.
                 let tick_at = |us| schedule.phase_at(us).is_running().then(|| schedule.tick_at(us));
                 let mut tracks = lock(&self.tracks);
+                tracks.order.date_unknown_rows(|us| match schedule.phase_at(us) {
+                    // A branch begins at a later tick than the reports that it inherits.
+                    Phase::NotStarted { .. } => Tick(0),
+                    _ => schedule.tick_at(us),
+                });
                 if present.stale.is_empty() {
                     tracks.finish_adopting();
                     return tracks.recall(now_us, now, tick_at);

@@ -13,6 +13,7 @@ mod inlet;
 mod memory;
 mod metrics;
 mod order;
+mod owed;
 mod stalls;
 mod stopwatch;
 mod tagging;

@@ -1,4 +1,4 @@
-//! The file in which a TAK bridge keeps what it has heard, for the next bridge.
+//! The file in which a bridge keeps what it has heard, for the next bridge.
 //!
 //! It is a log of records, and a thing's last counts. What a crash has cut short is left out, since
 //! nothing was done on account of it. Once half of the records are outdated, a new file takes its place.

@@ -6,12 +6,16 @@ mod recent;
 
 use std::{collections::HashSet, mem, time::Duration};
 
-use baton_protocol::EntityKey;
+use baton_protocol::{EntityKey, Tick};
 use events::NEAR_US;
 pub use events::{Arrival, Events, Lateness, RunBetween};
 use recent::Recent;
 
-use crate::{Sighting, Stamp, memory::Record};
+use crate::{
+    Sighting, Stamp,
+    memory::Record,
+    owed::{Owed, Sent},
+};
 
 const NEAR: Duration = Duration::from_micros(NEAR_US as u64);
 
@@ -75,8 +79,35 @@ impl Order {
             Stamp::Utc(event) => self.change(key, |events| events.take(event, seen)),
             Stamp::PastTheHour(us) => {
                 self.dis.insert(key.clone(), (us, now));
+                // Its place is soon sent again, so only these are worth saving.
+                let known = self.events(key).and_then(Events::kind_and_label);
+                if seen.is_some_and(|it| known != Some((it.kind, it.label.clone()))) {
+                    self.change(key, |events| events.put(seen, 0));
+                }
                 Arrival::Live
             }
+        }
+    }
+
+    pub fn owed(&self, key: &EntityKey) -> Owed {
+        self.events(key).map(|it| it.owed).unwrap_or_default()
+    }
+
+    pub fn note_owed(&mut self, key: &EntityKey, change: impl FnOnce(&mut Owed)) {
+        let Some(before) = self.events(key).map(|it| it.owed) else { return };
+        let mut owed = before;
+        change(&mut owed);
+        if owed != before {
+            self.change(key, |events| events.owed = owed);
+        }
+    }
+
+    /// A bridge of format 11 is taken to have sent each place at the tick that this gives for its coming.
+    pub fn date_unknown_rows(&mut self, tick_at: impl Fn(i64) -> Tick) {
+        let unknown = self.tak.iter().filter(|(_, it)| it.owed.place == Sent::Unknown);
+        let came = unknown.filter_map(|(key, it)| Some((key.clone(), it.came_us()?)));
+        for (key, came_us) in Vec::from_iter(came) {
+            self.note_owed(&key, |it| it.place = Sent::At(tick_at(came_us)));
         }
     }
 
@@ -96,9 +127,9 @@ impl Order {
         &self,
         now_us: i64,
         run_between: &RunBetween,
-    ) -> impl Iterator<Item = (&EntityKey, Sighting, i64)> {
+    ) -> impl Iterator<Item = (EntityKey, Sighting, i64)> {
         self.tak.iter().filter_map(move |(key, it)| {
-            Some((key, it.recall(now_us, run_between)?, it.came_us()?))
+            Some((key.clone(), it.recall(now_us, run_between)?, it.came_us()?))
         })
     }
 

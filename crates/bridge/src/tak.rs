@@ -19,7 +19,7 @@ use intake::Intake;
 use link::Link;
 use tokio_rustls::rustls::pki_types::ServerName;
 
-use crate::{Bridge, StartError, memory::Memory};
+use crate::{Bridge, StartError, inlet::Protocol, memory::Memory};
 
 /// A phone that is not moving may report only every few minutes.
 const LEFTOVER_GRACE: Duration = Duration::from_secs(300);
@@ -71,5 +71,5 @@ fn open_intake(bridge: &Bridge, memory: &Path) -> Result<Intake, StartError> {
         if is_new { Tombstones::fetch(&client, timeout).await } else { Tombstones::default() }
     };
     let grace = if memory.is_whole() { LEFTOVER_GRACE } else { FOR_GOOD };
-    Ok(Intake::open(bridge.inlet(grace, Some((memory, saved))), tombstones))
+    Ok(Intake::open(bridge.inlet((Protocol::Tak, grace), Some((memory, saved))), tombstones))
 }

@@ -24,6 +24,7 @@ use crate::{
     Act, Dropped, Sighting, Stamp,
     memory::Record,
     order::{Arrival, Lateness, Order, RunBetween},
+    owed::{Parts, Sent},
     unconfirmed::{Doubt, Told},
 };
 
@@ -62,10 +63,12 @@ struct Track {
     /// When that came, if it was left unread and has yet to be aged for that.
     waited_since: Option<Instant>,
     doubt: Doubt,
-    /// Its entity may have another kind, name or type than its source now gives it.
-    is_relabel_due: bool,
-    /// A command for that is under way.
-    is_being_relabelled: bool,
+    /// Its sighting is an earlier bridge's, and is reported only if the world turns out to lack it.
+    is_recalled: bool,
+    /// What its source has changed, and its entity may not have yet.
+    parts_due: Parts,
+    /// Those for which a command is under way.
+    parts_sent: Parts,
     /// Whether the world has confirmed one of its positions.
     has_entity: bool,
     /// Its entity has yet to go. A later sighting waits for that, and so gets a new one.
@@ -132,6 +135,7 @@ impl Tracks {
         let known = self.all.get(&key).and_then(|it| it.sighting.as_ref());
         let known = known.map(|(seen, _)| (seen.kind, seen.label.clone()));
         let known = known.or_else(|| self.order.events(&key)?.kind_and_label());
+        let was_gone = self.order.is_gone(&key);
         let arrival = self.order.take(&key, stamp, live.as_ref(), now);
         // A source may have any number of things elsewhere, and tell of each every few seconds.
         let may_be_left = !self.has_adopted_all && outcome != Err(Dropped::OutsideTheWorld);
@@ -140,14 +144,19 @@ impl Tracks {
             let a_second_on = if arrival == Arrival::Greeting { seen.at } else { seen.a_second_on };
             let may_have_a_tag = event.is_some() && !self.has_adopted_all;
             let doubt = if may_have_a_tag { Doubt::unknown() } else { Doubt::default() };
-            let track = self.all.entry(key).or_insert(Track { doubt, ..Track::default() });
-            // Only a change counts, so that a name which somebody has given the entity stays.
-            track.is_relabel_due |= match known {
-                Some((kind, label)) => kind != seen.kind || label != seen.label,
-                None => track.has_entity || !self.has_adopted_all,
+            let track = self.all.entry(key.clone()).or_insert(Track { doubt, ..Track::default() });
+            let changed = match known {
+                Some((kind, label)) => Parts::that_differ((kind, &label), (seen.kind, &seen.label)),
+                None if self.has_adopted_all && !track.has_entity => Parts::NONE,
+                None if was_gone => Parts::ALL,
+                // Another name or type may be one that somebody has given the entity.
+                None => Parts::KIND,
             };
+            track.inherit(self.order.owed(&key).parts);
+            track.parts_due = track.parts_due | changed;
             track.see(Sighting { a_second_on, lifetime, ..seen }, now);
             track.doubt.set(arrival != Arrival::Live);
+            self.note_parts(&key);
         } else if is_followed || (has_room && may_be_left) {
             if is_followed && arrival == Arrival::OutOfOrder {
                 tracing::warn!(%key, "it was removed by an event that is dated before its last");
@@ -172,8 +181,13 @@ impl Tracks {
                 if let Some(seen) =
                     self.order.events(&key).and_then(|it| it.recall(came_us, &*self.run_between))
                 {
+                    let owed = self.order.owed(&key);
                     let track = self.all.entry(key).or_default();
-                    track.see(seen, now);
+                    track.inherit(owed.parts);
+                    match self.has_adopted_all || owed.place == Sent::No {
+                        true => track.see(seen, now),
+                        false => track.recall(seen, now),
+                    }
                     track.doubt.set(true);
                 }
             }
@@ -201,30 +215,48 @@ impl Tracks {
         let mut doubt = Doubt::unknown();
         doubt.set(true);
         let left = Track { expires: Some(expires), doubt, has_entity: true, ..Track::default() };
-        self.all.entry(key).or_insert(Track { said_before: reported, ..left });
+        let track = self.all.entry(key).or_insert(Track { said_before: reported, ..left });
+        if track.is_recalled && !track.owes_removal {
+            (track.has_entity, track.said_before) = (true, reported);
+        }
     }
 
     /// A TAK server need not repeat a marker to a new link, so what is remembered stays until it is
-    /// stale, as it would have with no restart. Its place is reported, unless its entity has a
-    /// report from after the tick at which that came, if `tick_at` knows one. Only once all are adopted
-    /// is a thing known to have no entity, and given one.
+    /// stale, as it would have with no restart. Its place is reported unless its entity has had
+    /// it, or has a report from after the tick at which it came, if `tick_at` knows one. Only once all
+    /// are adopted is a thing known to have no entity, and given one.
     pub fn recall(&mut self, now_us: i64, now: Duration, tick_at: impl Fn(i64) -> Option<Tick>) {
-        for (key, seen, came_us) in self.order.recall_all(now_us, &*self.run_between) {
-            let has_room = self.all.len() < TRACKS_MAX;
-            match self.all.get_mut(key) {
+        for (key, seen, came_us) in
+            Vec::from_iter(self.order.recall_all(now_us, &*self.run_between))
+        {
+            let (owed, has_room) = (self.order.owed(&key), self.all.len() < TRACKS_MAX);
+            let track = match self.all.get_mut(&key) {
                 Some(track @ Track { expires: Some(_), sighting: None, .. }) => {
                     let expires = track.expires.max(Some(now + seen.lifetime));
-                    if tick_at(came_us).is_none_or(|came| track.said_before <= Some(came)) {
-                        track.see(seen, now);
-                    }
+                    track.inherit(owed.parts);
+                    track.recall(seen, now);
                     track.expires = expires;
+                    track
+                }
+                Some(track) if track.is_recalled && (track.has_entity || self.has_adopted_all) => {
+                    track
                 }
                 None if has_room && self.has_adopted_all => {
                     let track = self.all.entry(key.clone()).or_default();
-                    track.see(seen, now);
+                    track.recall(seen, now);
                     track.doubt.set(true);
+                    track
                 }
-                _ => {}
+                _ => continue,
+            };
+            track.is_recalled = false;
+            let had_from = match owed.place {
+                Sent::At(tick) => Some(tick),
+                Sent::No | Sent::Unknown => tick_at(came_us).map(Tick::next),
+            };
+            if !track.has_entity || had_from.is_none_or(|tick| track.said_before < Some(tick)) {
+                track.due.get_or_insert(now);
+                self.order.note_owed(&key, |it| it.place = Sent::No);
             }
         }
     }
@@ -303,6 +335,16 @@ impl Tracks {
                 || (track.is_moving
                     && (track.has_coasted(now) || track.last_said.is_some_and(is_outdated)));
             let statement = is_due.then(|| track.say(&self.world, now, beat))??;
+            // If the clock has gone back, an older row may have this tick or a later one.
+            if matches!(statement, Statement::Position { .. })
+                && track.last_said > track.said_before
+            {
+                self.order.note_owed(key, |it| {
+                    if it.place == Sent::No {
+                        it.place = Sent::At(beat.tick);
+                    }
+                });
+            }
             Some(KeyRow { key: key.clone(), statement })
         };
         self.all.iter_mut().filter_map(row).collect()
@@ -322,7 +364,9 @@ impl Tracks {
         }
         if matches!(row.statement, Statement::Removal(_)) {
             if track.sighting.is_some() {
-                (track.owes_removal, track.due) = (false, Some(now));
+                // Its next entity is made with every part.
+                (track.owes_removal, track.due, track.parts_due) = (false, Some(now), Parts::NONE);
+                self.note_parts(&row.key);
             } else if track.due.is_none() {
                 self.all.remove(&row.key);
             }
@@ -344,14 +388,14 @@ impl Tracks {
     /// that begins now shows what each of their commands did.
     pub fn labels_due(&self, has_tags: bool) -> HashSet<EntityKey> {
         let is_due = |it: &Track| {
-            let is_idle = !it.is_being_relabelled && !it.doubt.is_being_told();
+            let is_idle = it.parts_sent == Parts::NONE && !it.doubt.is_being_told();
             let is_tag_due = has_tags && it.is_tag_due(self.is_disk_failing);
             is_idle && (is_tag_due || it.awaits_relabel() && !self.is_disk_failing)
         };
         self.all.iter().filter(|(_, track)| is_due(track)).map(|(key, _)| key.clone()).collect()
     }
 
-    /// What gives this key's entity its source's name and type. One of another kind is replaced. Call
+    /// What gives this key's entity the name or type that its source has changed. One of another kind is replaced. Call
     /// [`Self::on_relabelled`] after any change.
     pub fn relabel(
         &mut self,
@@ -361,22 +405,38 @@ impl Tracks {
     ) -> Option<LabelChange> {
         let track =
             self.all.get_mut(key).filter(|it| it.awaits_relabel() && !self.is_disk_failing)?;
-        track.is_relabel_due = false;
         let (seen, _) = track.sighting.as_ref()?;
-        if seen.kind != kind {
+        let differ = Parts::that_differ((kind, label), (seen.kind, &seen.label));
+        if differ.kind {
             (track.owes_removal, track.has_entity, track.due) = (true, false, Some(now));
             return None;
         }
-        let name = (seen.label.name != label.name).then(|| seen.label.name.clone());
-        let r#type = (seen.label.r#type != label.r#type).then(|| seen.label.r#type.clone());
-        track.is_being_relabelled = name.is_some() || r#type.is_some();
-        track.is_being_relabelled.then(|| LabelChange { name, r#type, ..LabelChange::default() })
+        let due = mem::take(&mut track.parts_due);
+        let sent = Parts {
+            kind: false,
+            name: due.name && differ.name,
+            r#type: due.r#type && differ.r#type,
+        };
+        let name = sent.name.then(|| seen.label.name.clone());
+        let r#type = sent.r#type.then(|| seen.label.r#type.clone());
+        track.parts_sent = sent;
+        self.note_parts(key);
+        (sent != Parts::NONE).then(|| LabelChange { name, r#type, ..LabelChange::default() })
     }
 
     pub fn on_relabelled(&mut self, key: &EntityKey, has_succeeded: bool) {
         if let Some(track) = self.all.get_mut(key) {
-            track.is_being_relabelled = false;
-            track.is_relabel_due |= !has_succeeded;
+            let sent = mem::take(&mut track.parts_sent);
+            if !has_succeeded {
+                track.parts_due = track.parts_due | sent;
+            }
+            self.note_parts(key);
+        }
+    }
+
+    fn note_parts(&mut self, key: &EntityKey) {
+        if let Some(track) = self.all.get(key) {
+            self.order.note_owed(key, |it| it.parts = track.parts_due | track.parts_sent);
         }
     }
 
@@ -404,7 +464,7 @@ impl Track {
     }
 
     fn awaits_relabel(&self) -> bool {
-        self.has_entity && self.is_relabel_due && !self.is_being_relabelled
+        self.has_entity && self.parts_due != Parts::NONE && self.parts_sent == Parts::NONE
     }
 
     /// While the disk fails, an entity that is to go stays too.
@@ -412,9 +472,22 @@ impl Track {
         (self.has_entity || is_disk_failing && self.owes_removal) && self.doubt.awaits_telling()
     }
 
+    /// Before its first sighting, it takes on what an earlier bridge still owed.
+    fn inherit(&mut self, owed: Parts) {
+        if self.sighting.is_none() {
+            self.parts_due = self.parts_due | owed;
+        }
+    }
+
+    fn recall(&mut self, seen: Sighting, now: Duration) {
+        let due = self.due;
+        self.see(seen, now);
+        (self.due, self.is_recalled) = (due, true);
+    }
+
     fn see(&mut self, seen: Sighting, now: Duration) {
         (self.expires, self.sighting) = (Some(now + seen.lifetime), Some((seen, now)));
-        self.waited_since = None;
+        (self.waited_since, self.is_recalled) = (None, false);
         if !self.owes_removal {
             self.due = Some(now);
         }
@@ -422,6 +495,7 @@ impl Track {
 
     fn end(&mut self, now: Duration) {
         (self.expires, self.sighting, self.has_entity) = (None, None, false);
+        self.is_recalled = false;
         if !mem::replace(&mut self.owes_removal, true) {
             self.due = Some(now);
         }

@@ -18,7 +18,7 @@ use std::{
 use baton_client::Time;
 use baton_protocol::{AgencyId, World};
 use baton_setup::metres;
-use baton_shapes::Choice;
+use baton_shapes::{Choice, Drawn};
 use drawings::{Drawings, deletion};
 use erased::Erased;
 pub use events::UID_PREFIX;
@@ -129,9 +129,10 @@ impl Feed {
             (gateway.world().clone(), question.filter.area, mem::take(drawings));
         let events;
         (events, *drawings) = heavy(move || {
-            let mut shapes = atlas.choose(&Choice::default());
-            shapes.retain(|it| it.bounds(&world, 0.0).is_some_and(|it| it.overlaps(&area)));
-            (sent.update(&world, (&shapes, &kept), time.unix_us), sent)
+            let is_in_area =
+                |it: &Drawn| it.bounds(&world, 0.0).is_some_and(|it| it.overlaps(&area));
+            let all = atlas.choose(&Choice::default());
+            (sent.update(&world, (all, &kept), is_in_area, time.unix_us), sent)
         })
         .await;
         events
@@ -144,11 +145,12 @@ impl Feed {
     ) -> Result<String> {
         let (mut round, present) = self.round(drawings).await?;
         let now_us = self.selection.vantage().time().unix_us;
-        let gone = self.erased.beside(drawings.uids(), now_us);
+        let mut gone = self.erased.beside(drawings.uids(), now_us);
         *rounds_to_deletions = rounds_to_deletions.saturating_sub(1);
         // A shape may be missing only because its region is not heard from.
         if *rounds_to_deletions == 0 && present.stale.is_empty() {
             *rounds_to_deletions = DELETION_ROUNDS;
+            drawings.retain_erased(self.selection.gateway.world(), &mut gone);
             round.extend(gone.iter().map(|uid| deletion(uid, now_us)));
         }
         self.selection.log_sampling(&present, "a Cursor-on-Target feed");

@@ -75,12 +75,10 @@ impl BridgeCommand {
             stop::on_end_of_input(stop.clone())?;
         }
         stop::on_signal(stop)?;
+        let memory = self.connection.folder()?.bridge_memory(&agency, name);
         match self.protocol {
-            Protocol::Dis(dis) => dis.start(&bridge, self.filter)?,
-            Protocol::Tak(tak) => {
-                let memory = self.connection.folder()?.bridge_memory(&agency, name);
-                tak.start(&bridge, self.filter, memory)?;
-            }
+            Protocol::Dis(dis) => dis.start(&bridge, self.filter, memory)?,
+            Protocol::Tak(tak) => tak.start(&bridge, self.filter, memory)?,
         }
         if let Some(address) = metrics {
             say(format!("its metrics are at http://{address}/metrics"))?;

@@ -9,6 +9,7 @@ use baton_protocol::{Hash, decode, encode};
 use borsh::BorshDeserialize;
 
 use super::Record;
+use crate::owed::Owed;
 
 pub const MAGIC: &[u8] = b"baton TAK memory 2\n";
 /// Format 11 has one frame for each batch, with no mark.
@@ -17,12 +18,13 @@ const FORMAT11_MAGIC: &[u8] = b"baton TAK memory 1\n";
 const MARK: &[u8] = b"\xff\xfe\xc0\xc1";
 
 /// A record's number, and the world in which its place was heard, if that was its writer's.
-type Numbered = (u64, Option<Hash>, Record);
+type Numbered = (u64, Option<Hash>, Owed, Record);
 
 pub fn batch(world: Hash, first: usize, records: &[Record]) -> Vec<u8> {
     let mut frames = Vec::new();
     for (number, record) in (first as u64..).zip(records) {
-        let bytes = encode(&(number, record.1.is_of_this_world().then_some(world), record));
+        let heard_in = record.1.is_of_this_world().then_some(world);
+        let bytes = encode(&(number, heard_in, record.1.owed, record));
         frames.extend([MARK, &encode(&(crc32fast::hash(&bytes), bytes))].concat());
     }
     frames.repeat(2)
@@ -36,7 +38,8 @@ pub fn read(bytes: &[u8], world: Hash) -> Option<(Vec<Record>, bool)> {
     let frame_at =
         |at: usize| decode::<Numbered>(take_frame(&mut bytes[at..].strip_prefix(MARK)?)??).ok();
     let mut records = BTreeMap::new();
-    for (number, heard_in, (key, events)) in (0..bytes.len()).filter_map(frame_at) {
+    for (number, heard_in, owed, (key, mut events)) in (0..bytes.len()).filter_map(frame_at) {
+        events.owed = owed;
         records.insert(number, (key, events.heard_in_this_world(heard_in == Some(world))));
     }
     let is_ours = bytes.is_empty() || bytes.starts_with(MAGIC) || !records.is_empty();

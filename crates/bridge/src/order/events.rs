@@ -12,7 +12,10 @@ use std::time::Duration;
 use baton_protocol::{Kind, Label, LabelParts};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Act, EventStamp, Sighting};
+use crate::{
+    Act, EventStamp, Sighting,
+    owed::{Owed, Sent},
+};
 
 /// Stamps that are further apart may be from two clocks, or from one that has begun again.
 pub const NEAR_US: i64 = 5_000_000;
@@ -52,6 +55,9 @@ pub struct Events {
     slow_us: i64,
     /// Those of deletions and stale events, and then those of live ones, which they must not push out.
     digests: [[u64; DIGESTS]; 2],
+    /// Format 11 lacks it, so it is stored beside the record.
+    #[borsh(skip)]
+    pub owed: Owed,
 }
 
 /// A [`Sighting`] without its motion.
@@ -84,12 +90,8 @@ impl Events {
     pub fn take(&mut self, event: EventStamp, seen: Option<&Sighting>) -> Arrival {
         let EventStamp { sent_us, came_us, linked_us, act, .. } = event;
         self.remember(event);
-        self.place = seen.cloned().map(|seen| {
-            let Sighting { at, altitude_m, heading_deg, kind, label, lifetime, .. } = seen;
-            let stale_us = came_us + lifetime.as_micros() as i64;
-            let (label, is_of_this_world) = (LabelParts::clone(&label), true);
-            Place { at, altitude_m, heading_deg, kind, label, stale_us, is_of_this_world }
-        });
+        self.owed.place = Sent::No;
+        self.put(seen, came_us);
         let is_out_of_order = self.newest_us.is_some_and(|(newest_us, since_us)| {
             sent_us < newest_us && (act != Act::Report || came_us < since_us + SET_BACK_US)
         });
@@ -108,6 +110,16 @@ impl Events {
             self.slow_us = delay_us;
         }
         if is_out_of_order { Arrival::OutOfOrder } else { Arrival::Live }
+    }
+
+    /// With no event in force, as for a DIS thing, only its kind and label are ever recalled.
+    pub fn put(&mut self, seen: Option<&Sighting>, came_us: i64) {
+        self.place = seen.cloned().map(|seen| {
+            let Sighting { at, altitude_m, heading_deg, kind, label, lifetime, .. } = seen;
+            let stale_us = came_us + lifetime.as_micros() as i64;
+            let (label, is_of_this_world) = (LabelParts::clone(&label), true);
+            Place { at, altitude_m, heading_deg, kind, label, stale_us, is_of_this_world }
+        });
     }
 
     pub fn is_deleted(&self) -> bool {

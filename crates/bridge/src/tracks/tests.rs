@@ -684,6 +684,29 @@ fn a_remembered_move_is_reported_unless_its_entity_has_a_report_from_after_it() 
 }
 
 #[test]
+fn a_place_is_reported_again_only_to_a_world_that_lacks_it() {
+    let mut earlier = tracks();
+    let stamp = EventStamp { sent_us: 0, came_us: 0, linked_us: 0, digest: 1, act: Act::Mark };
+    earlier.hear(key(), Stamp::Utc(stamp), Some(sighting(&earlier, 80)), Duration::ZERO).unwrap();
+    assert_eq!(rows(&mut earlier, 5).len(), 1);
+    let saved = earlier.order.take_all();
+    let as_in_format11: Vec<Record> = decode(&encode(&saved)).unwrap();
+    for (reported, is_owed) in [(None, true), (Some(4), true), (Some(5), false), (Some(6), false)] {
+        for (saved, is_repeated) in [(&saved, false), (&saved, true), (&as_in_format11, true)] {
+            let mut next = remembering(saved.clone());
+            is_repeated.then(|| next.hear(key(), Stamp::Utc(stamp), None, Duration::ZERO));
+            assert_eq!(rows(&mut next, 8), []);
+            reported.inspect(|it| next.adopt(key(), 300 * SECOND, Some(Tick(*it))));
+            next.order.date_unknown_rows(|_| Tick(5));
+            next.finish_adopting();
+            next.recall(0, Duration::ZERO, |_| None);
+            let said = rows(&mut next, 9).first().map(place_and_speed);
+            assert_eq!(said, is_owed.then_some((80_000, 0)), "{reported:?} {is_repeated}");
+        }
+    }
+}
+
+#[test]
 fn erased_tags_are_given_back_unless_somebody_has_given_others_since() {
     let list = |text: &str| text.parse::<Tags>().unwrap();
     for (present, due) in [("unconfirmed", "checked,unconfirmed"), ("out", "out,unconfirmed")] {

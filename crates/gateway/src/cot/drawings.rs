@@ -18,22 +18,28 @@ const REPEAT_US: i64 = 30_000_000;
 const POINTS_MAX: usize = 1_000_000;
 const OUTLINES_MAX: usize = 500;
 
-/// What one reader has been sent: by `uid`, the shape's tick, whether it was stale, and when.
 #[derive(Default)]
-pub struct Drawings(BTreeMap<String, (Tick, bool, i64)>);
+pub struct Drawings {
+    /// What one reader has been sent: by `uid`, the shape's tick, whether it was stale, and when.
+    sent: BTreeMap<String, (Tick, bool, i64)>,
+    /// The shapes of the whole world then.
+    all: Vec<Arc<Drawn>>,
+}
 
 impl Drawings {
-    /// The events that bring the reader up to date with these shapes, which are in order of agency.
+    /// The events that bring the reader up to date with the shapes in its area. They are in order of agency.
     pub fn update(
         &mut self,
         world: &World,
-        (shapes, kept): (&[Arc<Drawn>], &Kept),
+        (all, kept): (Vec<Arc<Drawn>>, &Kept),
+        is_in_area: impl Fn(&Drawn) -> bool,
         now_us: i64,
     ) -> String {
-        let (mut former, mut events) = (mem::take(&mut self.0), String::new());
+        let shapes = Vec::from_iter(all.iter().filter(|it| is_in_area(it)).cloned());
+        self.all = all;
+        let (mut former, mut events) = (mem::take(&mut self.sent), String::new());
         for (number, drawn) in shapes.chunk_by(|a, b| a.agency == b.agency).flat_map(outlines) {
-            let name = blake3::hash(folded(&drawn.shape.name).as_bytes()).to_hex();
-            let uid = uid(world, format!("shape.{}.{}.{number}", drawn.agency, &name[..16]));
+            let uid = format!("{}.{number}", stem(world, drawn));
             let is_stale = kept.is_stale(world.home_of_shapes(drawn.agency));
             let is_fresh = |(tick, was_stale, sent_us): &(Tick, bool, i64)| {
                 (*tick, *was_stale) == (drawn.tick, is_stale)
@@ -43,15 +49,34 @@ impl Drawings {
                 events += &outline(world, &uid, (drawn, &drawn.sketch()[number]), is_stale, now_us);
                 (drawn.tick, is_stale, now_us)
             });
-            self.0.insert(uid, sent);
+            self.sent.insert(uid, sent);
         }
         events.extend(former.keys().map(|uid| deletion(uid, now_us)));
         events
     }
 
     pub fn uids(&self) -> impl Iterator<Item = &str> {
-        self.0.keys().map(String::as_str)
+        self.sent.keys().map(String::as_str)
     }
+
+    /// Leaves those that are in no part of the world. Another feed may be sending the others to the same phones.
+    pub fn retain_erased(&self, world: &World, uids: &mut Vec<String>) {
+        if uids.is_empty() {
+            return;
+        }
+        let live = BTreeMap::from_iter(self.all.iter().map(|it| (stem(world, it), it)));
+        let path = |uid: &str| {
+            let (stem, number) = uid.rsplit_once('.')?;
+            live.get(stem)?.shape.geometry.paths().nth(number.parse().ok()?)
+        };
+        uids.retain(|uid| path(uid).is_none());
+    }
+}
+
+/// What the `uid` of each of a shape's outlines has before its number.
+fn stem(world: &World, drawn: &Drawn) -> String {
+    let name = blake3::hash(folded(&drawn.shape.name).as_bytes()).to_hex();
+    uid(world, format!("shape.{}.{}", drawn.agency, &name[..16]))
 }
 
 /// One agency's, each by its number in its shape. Every shape's first comes before any's second.

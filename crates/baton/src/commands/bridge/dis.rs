@@ -1,6 +1,9 @@
 //! `baton bridge dis`.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::{
+    net::{Ipv4Addr, SocketAddrV4},
+    path::PathBuf,
+};
 
 use anyhow::{Result, ensure};
 use baton_bridge::{
@@ -43,14 +46,15 @@ pub struct Dis {
 }
 
 impl Dis {
-    pub fn start(self, bridge: &Bridge, filter: Option<String>) -> Result<()> {
+    pub fn start(self, bridge: &Bridge, filter: Option<String>, memory: PathBuf) -> Result<()> {
         let Self { listen, from, send, interface, exercise, site, application, ground_m } = self;
         ensure!(ground_m.abs() <= 1e4, "--ground-m: give -10000 to 10000");
         ensure!(filter.is_none() || send.is_some(), "--filter chooses what is sent: give --send");
         let application = application.unwrap_or(bridge.agency().0 + 1);
         let (identity, filter) =
             (Identity { exercise, site, application }, filter.unwrap_or_default());
-        let settings = Settings { identity, listen, from, send, interface, filter, ground_m };
+        let settings =
+            Settings { identity, listen, from, send, interface, filter, ground_m, memory };
         if let Some(address) = dis::start(bridge, settings)? {
             say(format!("listening for exercise {exercise} on {address}"))?;
         }

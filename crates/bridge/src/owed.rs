@@ -1,0 +1,59 @@
+//! What a source has said that the world may lack. A bridge writes nothing else, since that would undo
+//! what people have done to an entity. It is saved with each thing's record.
+
+use std::ops::BitOr;
+
+use baton_protocol::{Kind, Label, Tick};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Owed {
+    pub place: Sent,
+    pub parts: Parts,
+}
+
+/// Whether a row has left with an event's place. It is saved before that row leaves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Sent {
+    /// A memory of format 11 does not say.
+    #[default]
+    Unknown,
+    No,
+    /// An entity with a report from this tick or a later one has had the place.
+    At(Tick),
+}
+
+/// Those that a report gives only to a new entity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Parts {
+    pub kind: bool,
+    pub name: bool,
+    pub r#type: bool,
+}
+
+impl Parts {
+    pub const NONE: Self = Self { kind: false, name: false, r#type: false };
+    pub const ALL: Self = Self { kind: true, name: true, r#type: true };
+    /// Nobody else can change it, so it is always safe to compare.
+    pub const KIND: Self = Self { kind: true, ..Self::NONE };
+
+    pub fn that_differ(one: (Kind, &Label), other: (Kind, &Label)) -> Self {
+        Self {
+            kind: one.0 != other.0,
+            name: one.1.name != other.1.name,
+            r#type: one.1.r#type != other.1.r#type,
+        }
+    }
+}
+
+impl BitOr for Parts {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self {
+            kind: self.kind || other.kind,
+            name: self.name || other.name,
+            r#type: self.r#type || other.r#type,
+        }
+    }
+}
