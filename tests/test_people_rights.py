@@ -67,6 +67,11 @@ def test_an_old_list_with_one_name_twice_opens_and_a_revocation_ends_both(people
         ("Ann Lee,\nname,units\nZoe Wu,Engine 9\n", "above the columns' names"),
         ("Ann Lee,viewer\nname,role\nZoe Wu,view\n", "above the columns' names"),
         ("NAME,ROLE,EXPIRES\nAnn Lee,CONTROL,+30M\n", "minutes or months"),
+        ("name,role,expires\nAnn Lee,control,2200-03-08 09:00-17:00\n", "expires: write"),
+        ("name,role,expires\nAnn Lee,control,2200-03-08 22:00-06:00\n", "expires: write"),
+        ("name,role,expires\nAnn Lee,control,2200-03-08 08:00:00-12:00:00\n", "expires: write"),
+        ("name,role,expires\nAnn Lee,control,2200-03-08T09:00-17:00\n", "expires: write"),
+        ("Ann Lee,,Engine 7\nname,role,units\nZoe Wu,view,\n", "above the columns' names"),
     ],
 )
 def test_a_table_that_is_not_understood_is_refused_with_the_cause(people, table, cause):
@@ -75,8 +80,8 @@ def test_a_table_that_is_not_understood_is_refused_with_the_cause(people, table,
     assert (ran.returncode != 0, cause in ran.stderr, people.listed()) == (True, True, before)
 
 
-def write_workbook(path):
-    """Its expiry is a date cell, which counts days from 1900."""
+def write_workbook(path, number_format=14, expiries=(109661,)):
+    """An expiry is a date cell, which counts days from 1900. Format 22 shows its time too."""
 
     def texts(*cells):
         return "".join(f'<c t="inlineStr"><is><t>{it}</t></is></c>' for it in cells)
@@ -84,9 +89,10 @@ def write_workbook(path):
     kind = "http://schemas.openxmlformats.org/officeDocument/2006/relationships"
     link = '<Relationships><Relationship Id="a" Type="{}/{}" Target="{}"/></Relationships>'
     rows = f'<row r="1">{texts("Name", "Units", "Expires")}</row>'
-    rows += f'<row r="2">{texts("Ann Lee", "Engine 7")}<c s="1"><v>109661</v></c></row>'
+    for row, (name, days) in enumerate(zip(["Ann Lee", "Bo"], expiries, strict=False), 2):
+        rows += f'<row r="{row}">{texts(name, "Engine 7")}<c s="1"><v>{days}</v></c></row>'
     sheets = '<sheets><sheet name="Crews" sheetId="1" r:id="a"/></sheets>'
-    formats = '<cellXfs><xf numFmtId="0"/><xf numFmtId="14"/></cellXfs>'
+    formats = f'<cellXfs><xf numFmtId="0"/><xf numFmtId="{number_format}"/></cellXfs>'
     with zipfile.ZipFile(path, "w") as book:
         book.writestr("_rels/.rels", link.format(kind, "officeDocument", "xl/workbook.xml"))
         book.writestr(
@@ -113,6 +119,29 @@ def test_an_ordinary_table_loads_as_a_clean_one_does(people, tmp_path):
     write_workbook(tmp_path / "crews.xlsx")
     people("import", "crews.xlsx", "more.csv")
     assert people.listed() == clean
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "Crew list,,updated 3 March\nname,role,units\nAnn,command,Bus\nBo,command,all\n",
+        "#,name,units\n1,Ann,Bus\n2,Bo,all\n",
+        "name,units\nAnn,Bus\nName,Units\nBo,all\n",
+    ],
+)
+def test_a_title_a_column_of_numbers_and_a_repeated_header_are_nobody(people, table):
+    assert (people.load(table).returncode, list(people.listed())) == (0, ["Ann", "Bo"])
+
+
+@pytest.mark.parametrize(
+    ("number_format", "other", "day"), [(22, 109661.5, 28), (22, 109662, 29), (14, 109661.5, 29)]
+)
+def test_a_workbooks_midnight_is_a_time_if_it_shows_as_one_among_others(
+    people, tmp_path, number_format, other, day
+):
+    write_workbook(tmp_path / "crews.xlsx", number_format, (109661, other))
+    people("import", "crews.xlsx", "links.csv")
+    assert people.listed()["Ann Lee"]["expires"] == f"2200-03-{day}T00:00:00Z"
 
 
 def test_an_import_that_waits_for_its_table_holds_up_no_revocation(people, tmp_path):
@@ -142,22 +171,40 @@ def test_a_unit_in_capitals_is_one_unit(world):
     assert codes == [200, 403]
 
 
+def set_clock_wrong(monkeypatch, error_s):
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+    if not library:
+        lacking("libfaketime is not installed")
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("FAKETIME", f"{error_s:+}")
+    monkeypatch.setenv("FAKETIME_FORCE_MONOTONIC_FIX", "0")
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue G3159")
+def test_an_expired_token_reads_nothing_through_a_slow_gateway_with_no_servers(
+    make_world, tmp_path, monkeypatch
+):
+    world = make_world("--grid", "1x1")
+    link = world.run("people", "add", "Gone", "--expires", "+2s", "--tokens", tmp_path)
+    for server in world.servers.values():
+        server.kill()
+    time.sleep(2)
+    set_clock_wrong(monkeypatch, -3600)
+    gateway = world.gateway("--tokens", tmp_path)
+    assert status(gateway, link.strip().partition("#token=")[2], "/v1/world") != 200
+
+
 @pytest.mark.parametrize("error_s", [-3600, 3600])
 def test_a_token_ends_by_the_servers_time_whatever_the_gateways_clock_says(
     world, tmp_path, monkeypatch, error_s
 ):
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
-    if not library:
-        lacking("libfaketime is not installed")
     tokens = {}
     for name, expires in [("Gone", "+2s"), ("Stays", "+30min")]:
         link = world.run("people", "add", name, "--expires", expires, "--tokens", tmp_path)
         tokens[name] = link.strip().partition("#token=")[2]
     time.sleep(2)
-    monkeypatch.setenv("LD_PRELOAD", str(library))
-    monkeypatch.setenv("FAKETIME", f"{error_s:+}")
-    monkeypatch.setenv("FAKETIME_FORCE_MONOTONIC_FIX", "0")
-    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    set_clock_wrong(monkeypatch, error_s)
     gateway = world.gateway("--tokens", tmp_path)
     assert status(gateway, tokens["Gone"]) == 401
     admitted(gateway, tokens["Stays"])

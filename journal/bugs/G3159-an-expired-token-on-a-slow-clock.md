@@ -1,6 +1,6 @@
 # G3159. An expired token commanded through a gateway whose clock was slow
 
-**State:** fixed
+**State:** fixed in part
 
 **Found by.** A tester of real hosts.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Until a gateway has first heard the servers, a person's read waits for up to a second, and a write for up to the timeout.
 
-**Tests.** `test_a_token_ends_by_the_servers_time_whatever_the_gateways_clock_says` failed without the fix, for a slow clock and a fast one.
+**Tests.** `test_a_token_ends_by_the_servers_time_whatever_the_gateways_clock_says` failed without the fix, for a slow clock and a fast one. `test_an_expired_token_reads_nothing_through_a_slow_gateway_with_no_servers` is expected to fail.

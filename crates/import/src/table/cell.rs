@@ -53,9 +53,11 @@ impl Cell {
         Duration::try_from_secs_f64(seconds).map_or(Self::Other("a negative time"), Self::Duration)
     }
 
-    /// A workbook holds a day as the midnight that begins it.
-    pub(super) fn date(iso: &str) -> Self {
-        Self::Date(iso.trim_end_matches("T00:00:00").into())
+    /// A workbook holds a day as the midnight that begins it. Only its format can show that as a time.
+    pub(super) fn date(iso: &str, format: &str) -> Self {
+        Self::Date(
+            if format.contains(':') { iso } else { iso.trim_end_matches("T00:00:00") }.into(),
+        )
     }
 
     pub(super) fn from_json(value: &Value) -> Self {

@@ -67,7 +67,7 @@ impl<'a> Header<'a> {
             for (place, name) in names.iter().enumerate().filter(|(place, _)| is_unread(*place)) {
                 if name.is_empty() || is_by_letters(name) {
                     lookalikes.push((place, Lookalike { cell: others.unnamed_cell, ..others }));
-                } else if (others.name)(&name.to_snake_case()) {
+                } else if (others.name)(&in_words(name)) {
                     lookalikes.push((place, others));
                 }
             }
@@ -103,7 +103,8 @@ impl<'a> Header<'a> {
         cell: impl Fn(usize) -> Cell,
         read: &mut ColumnsRead,
     ) -> Result<(), String> {
-        let row = self.row(cell);
+        let mut row = self.row(cell);
+        row.is_above_header = true;
         read.above.push(row.peek(self.layout.columns[0].name));
         let is_whole = self.layout.needs.iter().any(|set| set.iter().all(|it| row.has(it)));
         if is_whole && (self.layout.is_row)(&row) {
@@ -119,8 +120,7 @@ impl<'a> Header<'a> {
         cell: impl Fn(usize) -> Cell,
         take: Take,
     ) -> Result<(), String> {
-        // A file that was joined on may have begun with a byte order mark.
-        let is_name = |place| matches!(cell(place), Cell::Text(it) if it.trim_start_matches('\u{feff}') == self.names[place]);
+        let is_name = |place| matches!(cell(place), Cell::Text(it) if self.is_name_of(place, &it));
         if self.known().nth(1).is_some() && self.known().all(is_name) {
             let others = (0..self.names.len()).filter(|place| !is_name(*place));
             return others.map(&cell).try_for_each(|cell| self.check_repeated(&cell));
@@ -137,6 +137,11 @@ impl<'a> Header<'a> {
         Ok(())
     }
 
+    fn is_name_of(&self, place: usize, text: &str) -> bool {
+        // A file that was joined on may have begun with a byte order mark.
+        text.trim_start_matches('\u{feff}').eq_ignore_ascii_case(&self.names[place])
+    }
+
     /// Refuses a name in a second header that the first lacks, if the rows below would be misread without it.
     fn check_repeated(&self, cell: &Cell) -> Result<(), String> {
         let Cell::Text(name) = cell else { return Ok(()) };
@@ -144,7 +149,7 @@ impl<'a> Header<'a> {
         let mut lookalikes =
             lacking.filter_map(|(column, _)| column.lookalike).chain(self.layout.others);
         if self.layout.column_named(name).is_some_and(|(_, fit)| fit >= Fit::Alias)
-            || lookalikes.any(|it| (it.name)(&name.to_snake_case()))
+            || lookalikes.any(|it| (it.name)(&in_words(name)))
         {
             return Err(format!(
                 "this is a second header, with a column {name} that the first lacks here. Give all \
@@ -164,4 +169,9 @@ impl<'a> Header<'a> {
         }
         unused.into_iter().flatten().for_each(|name| read.add_unused(name));
     }
+}
+
+/// A column's name in snake case, which would leave nothing of `#`.
+fn in_words(name: &str) -> String {
+    if name == "#" { "number".into() } else { name.to_snake_case() }
 }

@@ -19,11 +19,13 @@ pub struct Row<'a> {
     /// That of its file. Without one, the row's own numbers must show it.
     notation: Option<Notation>,
     asked: cell::Cell<u64>,
+    /// Then it may be a title.
+    pub is_above_header: bool,
 }
 
 impl<'a> Row<'a> {
     pub(super) fn new(layout: &'a Layout, cells: Vec<Option<Cell>>) -> Self {
-        Self { layout, cells, line: None, notation: None, asked: 0.into() }
+        Self { layout, cells, line: None, notation: None, asked: 0.into(), is_above_header: false }
     }
 
     pub(super) fn on(self, line: Option<usize>, notation: Option<Notation>) -> Self {

@@ -269,9 +269,12 @@ fn cell_of(data: &Data, format: &str) -> Cell {
         }
         Data::DateTime(time) => {
             let (year, month, day, hour, minute, second, _) = time.to_ymd_hms_milli();
-            Cell::date(&format!("{year:04}-{month:02}-{day:02}T{hour:02}:{minute:02}:{second:02}"))
+            Cell::date(
+                &format!("{year:04}-{month:02}-{day:02}T{hour:02}:{minute:02}:{second:02}"),
+                format,
+            )
         }
-        Data::DateTimeIso(time) => Cell::date(time),
+        Data::DateTimeIso(time) => Cell::date(time, format),
         Data::Error(_) => Cell::Other("a formula's error"),
     }
 }

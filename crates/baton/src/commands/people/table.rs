@@ -16,6 +16,7 @@ use chrono::{Datelike, FixedOffset, NaiveDate, NaiveTime, Timelike};
 use crate::{order::Subject, parse};
 
 const DAY_S: i64 = 86_400;
+const MIDNIGHT: &str = "T00:00:00";
 
 /// Columns that say only who somebody is. Any other may have been meant to limit them, as `Access`, `Ends`
 /// or `Active` would be.
@@ -63,7 +64,8 @@ const LAYOUT: Layout = Layout {
         Column::new("expires").or(&["expiry"]).text(),
     ],
     needs: &[&["name", "role"], &["name", "units"]],
-    is_row: |row| match row.has("role") {
+    // A title may fill any cell, but gives no role.
+    is_row: |row| match row.has("role") || row.is_above_header && row.is_in_file("role") {
         true => row.has("name") && role_named(&row.peek("role")).is_some(),
         false => row.has("name") && row.has("units"),
     },
@@ -90,7 +92,13 @@ pub struct Terms<'a> {
 
 pub fn read_people(path: &Path, now: SystemTime) -> Result<(Vec<Given>, ColumnsRead), FileError> {
     let (mut people, mut names) = (Vec::new(), BTreeSet::new());
+    let (mut midnights, mut has_times) = (Vec::new(), false);
     let columns = read_table(path, &LAYOUT, |row| {
+        match row.cell("expires") {
+            Cell::Date(it) if it.ends_with(MIDNIGHT) => midnights.push(people.len()),
+            Cell::Date(it) => has_times |= it.contains('T'),
+            _ => {}
+        }
         let expires = match &*given(row, "expires")? {
             "" => None,
             text => Some(expiry(text, now).map_err(|why| format!("expires: {why}"))?),
@@ -107,13 +115,18 @@ pub fn read_people(path: &Path, now: SystemTime) -> Result<(Vec<Given>, ColumnsR
         people.push(Given { person, expires });
         Ok(())
     })?;
+    // pandas shows every day in a workbook as a midnight. Only among other times is that one too.
+    for place in midnights.into_iter().filter(|_| has_times) {
+        let Given { expires, .. } = &mut people[place];
+        *expires = expires.map(|it| it - Duration::from_secs(DAY_S.unsigned_abs()));
+    }
     Ok((people, columns))
 }
 
 fn given(row: &Row, column: &str) -> Result<String, String> {
     Ok(match row.cell(column) {
         Cell::List(items) => items.join(","),
-        Cell::Date(date) if column == "expires" => date.clone(),
+        Cell::Date(date) if column == "expires" => date.trim_end_matches(MIDNIGHT).into(),
         Cell::Other(what) => return Err(format!("{column}: it is {what}. Save the table as CSV")),
         cell if cell.is_missing() => String::new(),
         _ => row.text(column)?.into(),
@@ -196,13 +209,27 @@ fn day_and_seconds(text: &str) -> Option<(&str, i64)> {
     let (time, zone) = time.split_at(time.find(['+', '-']).unwrap_or(time.len()));
     let ahead_s = match zone {
         "" => 0,
-        _ => zone.parse::<FixedOffset>().ok()?.local_minus_utc(),
+        _ if could_be_a_shift(day, time, zone) => return None,
+        _ => offset_s(zone)?,
     };
     let bare = ["Z", "UTC"].iter().find_map(|it| time.strip_suffix(it)).unwrap_or(time);
     let read = |form| NaiveTime::parse_from_str(bare.trim(), form).ok();
     let time = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S %p", "%I:%M %p"].into_iter().find_map(read)?;
     let seconds = i64::from(time.num_seconds_from_midnight()) - i64::from(ahead_s);
     Some((day.strip_suffix(['T', 't']).unwrap_or(day).trim(), seconds))
+}
+
+/// Such as `09:00-12:00` or `22:00-06:00`. A program that writes an offset gives seconds or a `T` too.
+fn could_be_a_shift(day: &str, time: &str, zone: &str) -> bool {
+    let is_bare = time.matches(':').count() == 1 && !time.ends_with([' ', 'C']);
+    is_bare && zone.starts_with('-') && !day.ends_with(['T', 't'])
+}
+
+/// The library takes any offset of under a day, and ignores what follows it.
+fn offset_s(zone: &str) -> Option<i32> {
+    let ahead_s = zone.parse::<FixedOffset>().ok()?.local_minus_utc();
+    (zone.len() <= "+00:00".len() && (-12 * 3_600..=14 * 3_600).contains(&ahead_s))
+        .then_some(ahead_s)
 }
 
 fn days_meant_by(text: &str) -> BTreeSet<NaiveDate> {
