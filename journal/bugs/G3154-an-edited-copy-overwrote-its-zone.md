@@ -10,6 +10,8 @@
 
 **Fix.** A feature in which a pair disagrees is refused, unless an option chooses. `--name-from baton_name` takes a list as it was listed, with its classes. `--property class=` gives the class, and `--property name=` is refused unless an option says what the name is.
 
-**Cost.** A list of shapes that were drawn with `--name` or `--name-from`, and that have another `name` or `class` among their properties, needs that option to be drawn again.
+That at first refused an unedited list too, as a tester of the fixes pointed out, if its shapes had been drawn with `--name` or `--name-from` and had another `name` or `class`. Such a shape is now listed with `baton_overrides`, which has what those two said. While they still say that, it is drawn as it was listed.
 
-**Tests.** `a_refusal_names_its_cause` has both pairs, which were drawn without the fix. `a_shape_comes_back_to_the_bit_and_can_be_drawn_again_from_that` now gives the option, since its shape has two names.
+**Cost.** One more property in the lists of such shapes. One that format 11 listed needs the option, since it has the same bytes as an edited copy.
+
+**Tests.** `a_refusal_names_its_cause` has both pairs, which were drawn without the fix. `a_shape_comes_back_to_the_bit_and_can_be_drawn_again_from_that` draws its list with no option, and is refused each edit of it.

@@ -10,9 +10,12 @@ use crate::{BadShape, Drawn, Geometry, Shape, revision::check_count};
 pub const GEOJSON_BYTES_MAX: usize = 32 << 20;
 
 /// The properties that Baton adds. They have a prefix, so that they hide none of the user's.
-const OURS: [&str; 4] = [NAME, CLASS, "baton_agency", "baton_tick"];
+const OURS: [&str; 5] = [NAME, CLASS, "baton_agency", "baton_tick", OVERRIDES];
 const NAME: &str = "baton_name";
 const CLASS: &str = "baton_class";
+/// What `name` and `class` said when a shape was listed, if they were not its name and class. So an edit of
+/// either shows.
+const OVERRIDES: &str = "baton_overrides";
 
 /// Where names and classes come from, if not from the properties `name` and `class`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,6 +99,7 @@ impl Naming {
             }
             (Some(name), None) => return Ok(name.clone()),
             (None, Some(key)) => &[key.as_str()][..],
+            (None, None) if is_as_listed(properties) => &[NAME],
             (None, None) => &[NAME, "name"],
         };
         let advice = "say which property has its name, or make them agree";
@@ -114,12 +118,21 @@ impl Naming {
             return Ok(self.class.clone());
         }
         // Whoever takes the names of a list of shapes takes its classes with them.
-        let keys =
-            if self.name_from.as_deref() == Some(NAME) { &[CLASS][..] } else { &[CLASS, "class"] };
+        let is_listed = self.name_from.as_deref() == Some(NAME) || is_as_listed(properties);
+        let keys = if is_listed { &[CLASS][..] } else { &[CLASS, "class"] };
         let advice = "give it a class, or make them agree";
         let class = agreed(properties, keys, advice)?.map(|text| text.parse());
         class.transpose().map_err(|why| BadShape::new(why).under("its class"))
     }
+}
+
+fn is_as_listed(properties: &Map<String, Value>) -> bool {
+    properties.get(OVERRIDES).is_some_and(|it| *it == own_name_and_class(properties))
+}
+
+fn own_name_and_class(properties: &Map<String, Value>) -> String {
+    let text = |key| text_in(properties, key).ok().flatten().unwrap_or_default();
+    format!("name={}; class={}", text("name"), text("class"))
 }
 
 /// What these properties say, if any is not blank. Only one of them may have been edited in a list of
@@ -174,6 +187,10 @@ pub fn feature(drawn: &Drawn, agency: &str, with_geometry: bool) -> String {
     let ours = [json!(**name), json!(class.as_deref()), json!(agency), json!(drawn.tick)];
     let mut properties = properties.clone();
     properties.extend(OURS.into_iter().map(String::from).zip(ours));
+    if [[NAME, "name"], [CLASS, "class"]].iter().any(|keys| agreed(&properties, keys, "").is_err())
+    {
+        properties.insert(OVERRIDES.into(), own_name_and_class(&properties).into());
+    }
     let feature = Feature { properties, geometry: with_geometry.then_some(geometry) };
     serde_json::to_string(&feature).expect("its numbers are finite")
 }

@@ -76,6 +76,7 @@ export class Shapes {
     for (const { geometry, properties: given } of features) {
       const { baton_name: name, baton_agency: agency, ...rest } = given;
       const { baton_class, baton_tick: tick, ...properties } = rest;
+      delete properties.baton_overrides;
       const key = shapeKey(agency, name);
       const kept = byKey.get(key);
       if (kept?.tick === tick) shapes.push(kept);

@@ -26,8 +26,13 @@ fn a_shape_comes_back_to_the_bit_and_can_be_drawn_again_from_that() {
     let mut due =
         json!({"baton_name": "7", "baton_class": "zone", "baton_agency": "fire", "baton_tick": 0});
     due.as_object_mut().unwrap().extend(given.as_object().unwrap().clone());
+    due["baton_overrides"] = json!("name=kept; class=kept too");
     let due = json!({"type": "Feature", "properties": due, "geometry": triangle()});
     assert_eq!(text.parse::<Value>().unwrap(), due);
+    assert_eq!(read_geojson(&text, &Naming::default()).unwrap(), shapes);
+    for (listed, edited) in [(r#""kept""#, r#""Hall""#), (r#""kept too""#, r#""shelter""#)] {
+        assert!(read_geojson(&text.replace(listed, edited), &Naming::default()).is_err());
+    }
     let as_listed = Naming { name_from: Some("baton_name".into()), ..Naming::default() };
     assert_eq!(read_geojson(&text, &as_listed).unwrap(), shapes);
 }
