@@ -10,4 +10,4 @@
 
 **Proposed fix.** Withdraw the promise of an exact `--load-state`, so that a restart replays from the beginning. A digest of each step would show the departure only after the wrong traffic had been played.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_saved_state_of_busy_traffic_gives_the_same_traffic_or_is_refused` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Log the geometry.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_closure_stands_after_the_network_is_rebuilt` is expected to fail.

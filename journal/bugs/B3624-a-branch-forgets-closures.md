@@ -10,4 +10,4 @@
 
 **Proposed fix.** Begin with the parent's log, up to the branch's tick.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_bridge_in_a_branch_replays_its_parents_closures` is expected to fail.

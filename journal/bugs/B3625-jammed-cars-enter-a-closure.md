@@ -10,4 +10,4 @@
 
 **Proposed fix.** Check each barred vehicle's real route at every step, and name any that got in. Ending a waiting vehicle's route at the gate may not do, since SUMO probably removes a car that teleports past its route's end.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_jammed_cars_are_not_teleported_into_a_closure` is expected to fail.

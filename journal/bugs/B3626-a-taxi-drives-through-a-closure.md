@@ -10,4 +10,4 @@
 
 **Proposed fix.** Check each barred vehicle's real route at every step, and name any that got in. Delete `_reviewed`.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_taxi_keeps_out_of_a_closure_on_its_second_ride` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Compare places in the route. Check each barred vehicle's real route at every step, and name any that got in.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_car_that_seeks_a_car_park_keeps_out_of_a_closure` is expected to fail.

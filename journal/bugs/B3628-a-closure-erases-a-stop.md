@@ -10,4 +10,4 @@
 
 **Proposed fix.** Use `insertStop`, or wait until that stop has ended.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_parked_car_keeps_its_own_stop_through_a_closure` is expected to fail.

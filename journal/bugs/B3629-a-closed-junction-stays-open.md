@@ -10,4 +10,4 @@
 
 **Proposed fix.** Bar the turns whose junction lanes the shape touches.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_closure_over_a_junction_closes_it` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Clip the shape to the world first.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_mask_round_the_globe_closes_all_but_its_hole` is expected to fail.

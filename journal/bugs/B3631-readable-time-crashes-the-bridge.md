@@ -10,4 +10,4 @@
 
 **Proposed fix.** Parse it with `sumolib.miscutils.parseTime`.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_closure_works_with_human_readable_time` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Keep a failure in sight, with the unit's name, until it is dismissed.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_refusal_is_seen_though_another_card_is_open_by_then` is expected to fail.

@@ -11,4 +11,4 @@
 
 **Proposed fix.** Drop an outcome when the state that it describes changes, and take the checkboxes from the region.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_card_does_not_call_a_reopened_region_closed` is expected to fail. No test shows the other outcomes.

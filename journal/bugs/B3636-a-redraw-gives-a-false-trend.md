@@ -10,4 +10,4 @@
 
 **Proposed fix.** Begin a shape's trend again when its outline changes.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_smaller_outline_is_no_evacuation` is expected to fail.

@@ -6,8 +6,8 @@
 
 **How it showed.** It said so while the world ran. At 1280 by 800, with a card open, a refused pause is also below the fold.
 
-**Cause.** Not traced. It is probably the outcome that [B3635](B3635-old-outcomes-stay.md) keeps.
+**Cause.** `ClockControls` shows the last status that it had, however old.
 
 **Proposed fix.** Mark the clock as unknown while there is no contact, and bring a refusal into view.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_page_with_no_gateway_does_not_say_that_the_clock_is_paused` is expected to fail. No test shows the fold.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Add hysteresis, and keep the legend from resizing the map.
 
-**Tests.** None. There was no time to write one.
+**Tests.** None. It depends on the legend's height in the browser's fonts, and on a large world.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Pass every gesture but a tap on to the map.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_the_wheel_zooms_over_a_regions_tag` is expected to fail. No test shows drags or pinches.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Count open releases too, or say that the figure leaves them out.
 
-**Tests.** None. There was no time to write one.
+**Tests.** None. The pause must fall between a release and its acceptance.

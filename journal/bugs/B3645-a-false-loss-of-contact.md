@@ -10,4 +10,4 @@
 
 **Proposed fix.** Have the page wait for longer than the gateway does.
 
-**Tests.** None. There was no time to write one.
+**Tests.** None. It is a race between two equal waits.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Repeat it. If it remains, count a server as unknown while the gateway itself is late.
 
-**Tests.** None. There was no time to write one.
+**Tests.** None. It was seen once.

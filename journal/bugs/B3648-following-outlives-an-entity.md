@@ -10,4 +10,4 @@
 
 **Proposed fix.** End following at a retirement, and say that the entity has been retired.
 
-**Tests.** None. There was no time to write one.
+**Tests.** None. One that looked for the pressed button passed, since the card hides that button at a retirement.

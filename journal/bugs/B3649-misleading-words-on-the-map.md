@@ -10,4 +10,4 @@
 
 **Proposed fix.** Call a halted region halted, name no dead leader, take a leading `#` in the box, and say what each count of handoffs covers.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_the_tag_box_finds_a_tag_as_the_card_shows_it` is expected to fail. No test shows the other three labels.

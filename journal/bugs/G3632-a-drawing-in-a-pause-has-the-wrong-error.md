@@ -10,4 +10,4 @@
 
 **Proposed fix.** Go by that code where there is one.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_drawing_in_a_pause_raises_not_running` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Let the signed absences of f+1 mates open a takeover, and keep the guard against a dark site. Asking the suspect whether it hears its groups would not do, since it may lie, or may hear and not be heard.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_server_that_only_its_standby_hears_is_taken_over` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Refuse `--at` for this order. Keeping the time would change the stored entry.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_an_order_to_resume_from_an_hour_on_is_not_in_force_now` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Cause.** `node/control/farewells.rs` counts only the last change, and only a takeover.
 
-**Proposed fix.** Have `baton status` say which servers are retired. Telling any retired server that dials would let every leaked key take links.
+**Proposed fix.** Tell any retired server that dials, without giving it a link. Simply admitting it would let every leaked key take links.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_server_that_comes_back_after_two_takeovers_says_that_it_is_retired` is expected to fail.

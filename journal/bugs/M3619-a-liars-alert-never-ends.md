@@ -10,4 +10,4 @@
 
 **Proposed fix.** Leave retired servers out of the gauges.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_liars_alert_ends_once_it_has_been_replaced` is expected to fail.

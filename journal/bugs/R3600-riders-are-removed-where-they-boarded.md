@@ -10,4 +10,4 @@
 
 **Proposed fix.** Have the replay give each leaver with the place that it had when it was taken out, and delete both tables of leavers.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_riders_who_are_removed_with_their_bus_have_arrived_at_the_shelter` is expected to fail. No test shows the export's places.

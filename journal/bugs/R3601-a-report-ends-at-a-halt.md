@@ -10,4 +10,4 @@
 
 **Proposed fix.** Have all three read one account of each region's believed ticks. Name the regions that end early, and list the others' later orders.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_report_goes_on_beside_a_halted_region_or_says_that_it_does_not` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Take milestones from the stream of deeds, as they happen.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_the_timeline_has_an_evacuation_among_many_orders` is expected to fail.

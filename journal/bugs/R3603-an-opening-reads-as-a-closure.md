@@ -10,4 +10,4 @@
 
 **Proposed fix.** Word each verb properly, in one place for both commands.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_an_opening_does_not_read_as_a_closure` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Keep one line for each ticket.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_an_order_in_two_copies_of_a_log_is_listed_once` is expected to fail.

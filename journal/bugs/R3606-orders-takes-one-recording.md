@@ -10,4 +10,4 @@
 
 **Proposed fix.** Give it the options of `RecordingPath`.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_orders_finds_outcomes_in_two_recordings` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Log those outcomes too, and word them.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_an_order_that_was_refused_in_a_pause_is_reported_as_refused` is expected to fail. No test shows the refused pause or the timeline.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Give each cue a serial number, always note the clock's error in it, and order by those.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_cues_keep_their_order_when_the_clock_is_put_right_between_them` is expected to fail.

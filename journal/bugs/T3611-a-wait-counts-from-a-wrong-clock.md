@@ -10,4 +10,4 @@
 
 **Proposed fix.** Keep a relative time as a duration, and add it to the confirmed time.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_a_wait_counts_from_the_servers_time` is expected to fail.

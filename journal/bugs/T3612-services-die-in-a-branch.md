@@ -10,4 +10,4 @@
 
 **Proposed fix.** Keep that copy under the world's id, as the server does beside its counter.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_the_gateways_service_starts_in_a_branch_of_a_reconfigured_world` is expected to fail. It runs the gateway's unit, and not the recorder's.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Report how long a border's oldest release has been open. Exit with 1 beyond 3 s, and name the neighbours that cannot reach each other.
 
-**Tests.** None. There was no time to write one.
+**Tests.** `test_status_is_unwell_while_a_split_holds_a_border` is expected to fail.
