@@ -55,8 +55,10 @@ def test_a_refusal_is_seen_though_another_card_is_open_by_then(gateway, page):
     eventually(lambda: says(page, "Sending") and held, "the order")
     gateway.send(retire={"id": truck})
     find(page, "Van")
-    assert not let_go(page, held).ok
-    demand(within(SOON_S, page.locator("output.bad").count), "no refusal is shown")
+    answer = let_go(page, held)
+    assert not answer.ok
+    refusal = answer.json()["error"]["message"]
+    demand(within(SOON_S, page.locator("output").filter(has_text=refusal).count), refusal)
 
 
 @known("B3635")
@@ -163,11 +165,17 @@ def test_a_redraw_keeps_a_status_that_is_given_in_its_round_trip(gateway, page):
         page.mouse.click(*on_screen(page, *corner))
     page.get_by_placeholder("Its name").fill("Gully")
     held = hold_the_next_order(page, "**/v1/shapes?*")
-    button(page, "Save").click()
-    eventually(lambda: says(page, "Sending") and held, "the drawing")
+
+    def is_sent():
+        # The page refuses to draw while the shapes' region is behind.
+        if not says(page, "Sending"):
+            button(page, "Save").dispatch_event("click")
+        return held
+
+    eventually(is_sent, "the drawing")
     draw("evacuate")
     let_go(page, held)
-    demand(status() == "evacuate", status())
+    demand(not within(30, lambda: status() != "evacuate"), status())
 
 
 @known("B3649")

@@ -149,7 +149,12 @@ def test_a_turkish_name_in_capitals_makes_no_second_shape(make_world):
             gateway.json("/v1/shapes", feature(name, (150.101, -33.499, 150.102, -33.498)))
         except HTTPError as refusal:
             assert name == "IŞIK" and "Işık" in refusal.read().decode()
-    shapes = gateway.json("/v1/shapes.geojson")["features"]
+
+    def current():
+        listed = gateway.json("/v1/shapes.geojson")
+        return not listed["stale"] and listed["features"]
+
+    shapes = eventually(current, "a list that is not stale")
     demand(len(shapes) == 1, [it["properties"]["baton_name"] for it in shapes])
 
 
