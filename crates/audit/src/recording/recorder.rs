@@ -38,6 +38,7 @@ pub struct Recorder {
     /// The edition that the last amendment in it makes.
     edition: EditionId,
     earlier_gaps: usize,
+    earlier_blocks: BTreeMap<RegionId, Vec<Span>>,
 }
 
 impl Recorder {
@@ -87,10 +88,13 @@ impl Recorder {
                 .count(),
         };
         let earlier_gaps = world.region_ids().map(gaps_of).sum();
-        Ok((
-            Self { earlier_gaps, ..Self::begin(world, dir, lock, Coverage::Passive, newest)? },
-            spans,
-        ))
+        let blocks_of = |region: &RegionId| {
+            let chains = catalogue.sources(*region).chunk_by(|(a, _), (b, _)| a.end >= b.start);
+            (*region, chains.map(|it| it[0].0.joined_with(it[it.len() - 1].0)).collect())
+        };
+        let earlier_blocks = spans.keys().map(blocks_of).collect();
+        let recorder = Self::begin(world, dir, lock, Coverage::Passive, newest)?;
+        Ok((Self { earlier_gaps, earlier_blocks, ..recorder }, spans))
     }
 
     fn begin(
@@ -122,12 +126,18 @@ impl Recorder {
             newest,
             edition: EditionId::FIRST,
             earlier_gaps: 0,
+            earlier_blocks: BTreeMap::new(),
         })
     }
 
     /// The gaps that the folder had when it was opened, counted by region.
     pub fn earlier_gaps(&self) -> usize {
         self.earlier_gaps
+    }
+
+    /// Each unbroken chain of a region's blocks that the folder had then, in order.
+    pub fn earlier_blocks(&self, region: RegionId) -> &[Span] {
+        self.earlier_blocks.get(&region).map_or(&[], Vec::as_slice)
     }
 
     /// From now on it signs all that it writes. A client must have verified that.

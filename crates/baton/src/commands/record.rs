@@ -161,6 +161,7 @@ impl RecordCommand {
         let (ticks, archived) = (recording_client.ticks(), recording_client.is_end_archived());
         let (evidence, has_ended) =
             (recording_client.evidence(), recording_client.has_reached_its_end());
+        let earlier_gaps = earlier_gaps.saturating_sub(recording_client.gaps_passed() as u64);
         let place = recording_client.finish()?;
         let recorded = Recorded {
             ticks: ticks.map(|ticks| [ticks.start, ticks.end]),

@@ -443,3 +443,26 @@ fn a_recorder_with_a_late_from_neither_skips_nor_signs_for_ticks_that_no_recordi
     assert!(second.end("TERM").success());
     assert_eq!(shell.json("audit kept --with second")["gaps"], json!([]));
 }
+
+#[test]
+fn a_named_recorder_fetches_the_ticks_between_its_own_and_those_that_were_copied_in() {
+    let shell = owing_few_ticks("--grid 1x1 --population 10 --lease 20");
+    let (_up, first) = (shell.up(".").0, shell.start("record kept"));
+    await_named(&shell, 1);
+    shell.ok("clock start --speed 10");
+    await_recorded(&shell, "kept", 20);
+    assert!(first.end("TERM").success());
+    let tick = || shell.json("clock")["tick"].as_u64().unwrap();
+    let late = tick() + 600;
+    eventually(|| (tick() > late + 200).then_some(()));
+    shell.ok(&format!("record spare --unnamed --from {late} --until {}", late + 100));
+    for file in fs::read_dir(shell.path("spare")).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().ends_with(".part") {
+            fs::copy(file.path(), shell.path("kept").join(file.file_name())).unwrap();
+        }
+    }
+    let again = shell.start("record kept");
+    eventually(|| shell.json("recorders")["recorders"][0]["tick"].as_u64().filter(|it| *it > late));
+    assert!(again.end("TERM").success());
+    assert_eq!(shell.json("audit kept")["gaps"], json!([]));
+}

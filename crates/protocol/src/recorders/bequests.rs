@@ -27,8 +27,12 @@ impl Recorders {
 
     /// The last tick that a recorder may sign for, if it has the region's ticks after `start` up to `end`.
     /// They count only if they join on, since servers take a receipt to cover all before it.
-    pub fn joined(&self, region: RegionId, start: Tick, end: Tick) -> Tick {
-        self.recorded(region).filter(|it| *it < start).map_or(end, |recorded| recorded.min(end))
+    ///
+    /// `seen` is the furthest that it has ever known the region to be recorded, or to have had no recorder.
+    /// What is recorded falls when a first receipt is for a tick before the naming, but nobody owes those.
+    pub fn joined(&self, region: RegionId, (start, end): (Tick, Tick), seen: Tick) -> Tick {
+        let short = self.recorded(region).filter(|it| seen.max(*it) < start);
+        short.map_or(end, |recorded| recorded.min(end))
     }
 
     fn signed_for(&self, region: RegionId) -> Option<Tick> {

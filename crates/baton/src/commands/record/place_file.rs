@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use baton_audit::Span;
 use baton_protocol::{Domain, Hash, RegionId, Tick, decode, encode};
 use baton_setup::{NewFile, Readers};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -29,12 +30,49 @@ pub struct Place {
     pub lacking: BTreeSet<(RegionId, Tick)>,
     /// The last tick that `--from` has left out, in each region that began late by choice.
     pub skipped: BTreeMap<RegionId, Tick>,
+    /// The furthest that it has known each region to be recorded, or to have had no recorder.
+    pub seen: BTreeMap<RegionId, Tick>,
+    /// The ticks, after the first and up to the second, that it found missing before later parts. It looks at
+    /// them when it is next to have a name.
+    pub holes: BTreeSet<(RegionId, Tick, Tick)>,
 }
 
 impl Place {
     /// The tick after which a region's track has left nothing out.
     pub fn start(&self, region: RegionId, track: &Track) -> Tick {
         track.start(self.skipped.get(&region).copied().unwrap_or_default())
+    }
+
+    pub fn seen(&self, region: RegionId) -> Tick {
+        self.seen.get(&region).copied().unwrap_or_default()
+    }
+
+    /// Notes the tick after which the world is owed a region's ticks, and returns the furthest so far.
+    pub fn see(&mut self, region: RegionId, owed_after: Tick) -> Tick {
+        let seen = self.seen(region).max(owed_after);
+        self.seen.insert(region, seen);
+        seen
+    }
+
+    /// Takes the chains of a region's blocks that are in the folder. Some may have been copied in.
+    pub fn note_holes(&mut self, region: RegionId, chains: &[Span]) {
+        let Some(first) = chains.first() else { return };
+        let own = self.ticks.get(&region).copied();
+        if own.is_none() {
+            self.skipped.entry(region).or_insert(first.start);
+        }
+        let leading = own.filter(|it| *it < first.start).map(|it| (region, it, first.start));
+        let inner = chains.windows(2).map(|pair| (region, pair[0].end, pair[1].start));
+        self.holes.extend(inner.chain(leading));
+    }
+
+    /// Goes back to the region's first hole that has a tick after `seen`, and returns the tick before it.
+    pub fn go_back(&mut self, region: RegionId, seen: Tick) -> Option<Tick> {
+        let all = (region, Tick(0), Tick(0))..=(region, Tick::NEVER, Tick::NEVER);
+        let holes = self.holes.extract_if(all, |_| true);
+        let after = holes.filter(|(.., until)| *until > seen).map(|it| it.1).min()?;
+        self.ticks.insert(region, after);
+        Some(after)
     }
 }
 
@@ -63,7 +101,7 @@ impl PlaceFile {
         let format11 = || {
             let (name, began, ticks, lacking) = checked::<Format11>(&bytes)?;
             let skipped = ticks.keys().filter_map(|region| Some((*region, began?))).collect();
-            Some(Place { name, began, ticks, lacking, skipped })
+            Some(Place { name, began, ticks, lacking, skipped, ..Place::default() })
         };
         let format10 = || Some(Place { ticks: checked::<Format10>(&bytes)?.4, ..Place::default() });
         let place = checked(&bytes).or_else(format11).or_else(format10).unwrap_or_else(|| {
@@ -109,6 +147,20 @@ mod tests {
     }
 
     #[test]
+    fn a_recorder_goes_back_to_a_hole_unless_the_world_has_its_ticks() {
+        let region = RegionId(3);
+        let back = |chains: &[(u32, u32)], seen| {
+            let mut place = Place { ticks: [(region, Tick(100))].into(), ..Place::default() };
+            let span = |it: &(u32, u32)| Span { start: Tick(it.0), end: Tick(it.1) };
+            place.note_holes(region, &Vec::from_iter(chains.iter().map(span)));
+            place.go_back(region, Tick(seen)).map(|it| it.0)
+        };
+        let chains = [(0, 100), (400, 500), (800, 950)];
+        assert_eq!([90, 400, 800].map(|seen| back(&chains, seen)), [Some(100), Some(500), None]);
+        assert_eq!(back(&chains[2..], 90), Some(100), "its own parts are in an archive");
+    }
+
+    #[test]
     fn a_file_of_format_11_keeps_all_that_it_said() {
         let (folder, region) = (tempfile::tempdir().unwrap(), RegionId(3));
         let old: Format11 = (
@@ -119,7 +171,7 @@ mod tests {
         );
         let bytes = encode(&(&old, Hash::of(Domain::Recording, &old)));
         fs::write(folder.path().join(FILE_NAME), bytes).unwrap();
-        let Place { name, began, ticks, lacking, skipped } =
+        let Place { name, began, ticks, lacking, skipped, .. } =
             PlaceFile::open(folder.path()).unwrap().place;
         assert_eq!(((name, began, ticks, lacking), skipped), (old, [(region, Tick(2))].into()));
     }

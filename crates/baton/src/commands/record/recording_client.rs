@@ -92,6 +92,8 @@ pub struct RecordingClient {
     dated: Tick,
     /// Its `--from`, until it has begun, and how long it waits to hear what the world has recorded.
     from: Option<(Tick, Moment)>,
+    /// The last tick of each of the folder's gaps that it has gone back for.
+    refetched: Vec<(RegionId, Tick)>,
     /// It has reached its `--until`.
     is_over: bool,
     /// It takes no more blocks.
@@ -122,6 +124,14 @@ impl RecordingClient {
         if !regions.iter().all(|region| place_file.place.ticks.contains_key(region)) {
             place_file.place.began = None;
         }
+        regions
+            .iter()
+            .for_each(|it| place_file.place.note_holes(*it, recorder.earlier_blocks(*it)));
+        let later_chains = |region: &RegionId| {
+            let chains = recorder.earlier_blocks(*region).iter().skip(1);
+            Vec::from_iter(chains.map(|it| (*region, it.start)))
+        };
+        let refetched = regions.iter().flat_map(later_chains).collect();
         let wanted = Span { start: from, end: until };
         let track = |region| {
             Track::new(
@@ -162,6 +172,7 @@ impl RecordingClient {
             offences: BTreeSet::new(),
             dated: world.first_tick(),
             from: Some((from, start + patience)),
+            refetched,
             is_over: false,
             is_leaving: false,
             failure: None,
@@ -182,21 +193,30 @@ impl RecordingClient {
     }
 
     /// Asks for each region, once it knows where to begin. A recorder that is to have a name leaves out no tick
-    /// that the world has yet to record, whatever `--from` says.
+    /// that the world has yet to record, whatever `--from` says and whatever parts were copied in.
     fn begin(&mut self) -> Result<()> {
         let Some((from, deadline)) = self.from.filter(|_| !self.is_leaving) else { return Ok(()) };
         let (first, moment) = (self.session.world().first_tick(), now().steady);
-        let naming = self.naming.as_ref().filter(|_| from > first);
+        let naming = self.naming.as_ref().filter(|_| from > first || self.may_go_back());
         if naming.is_some() && moment < deadline && self.session.reach_council(now()).is_err() {
             return Ok(());
         }
         let due = self.session.time(now()).tick;
         let (place, mut earliest) = (&mut self.place_file.place, from);
-        for (region, track) in self.tracks.iter_mut().filter(|(_, it)| it.ticks.is_none()) {
+        for (region, track) in &mut self.tracks {
             let owed =
                 naming.and_then(|it| it.owed_after(&self.session, *region, (due, self.until)));
+            let seen = owed.map(|it| place.see(*region, it));
+            let ticks = match seen.and_then(|it| place.go_back(*region, it)) {
+                Some(end) => {
+                    tracing::warn!(%region, after = %end, "the folder lacks ticks, so they are fetched");
+                    track.ticks.filter(|it| it.start < end).map(|it| Span { end, ..it })
+                }
+                None if track.ticks.is_some() => continue,
+                None => None,
+            };
             let wanted = Span { start: from.min(owed.unwrap_or(from)), end: self.until };
-            *track = Track::new(None, place.ticks.get(region).copied(), wanted, moment);
+            *track = Track::new(ticks, place.ticks.get(region).copied(), wanted, moment);
             if track.written().is_none() {
                 place.skipped.insert(*region, wanted.start);
                 // Any archived parts end before that, so the recording begins anew.
@@ -209,9 +229,24 @@ impl RecordingClient {
                 "no recording is known to have the ticks after {earliest}, so this begins there"
             );
         }
+        self.refetched.retain(|(region, until)| self.tracks[region].reached() < Some(*until));
         self.from = None;
         self.place_file.save()?;
         Vec::from_iter(self.tracks.keys().copied()).into_iter().try_for_each(|it| self.request(it))
+    }
+
+    /// Until it has begun, its tracks may stand beyond ticks that it owes.
+    fn may_go_back(&self) -> bool {
+        let mut holes = self.place_file.place.holes.iter();
+        self.from.is_some()
+            && self.naming.is_some()
+            && holes.any(|it| self.tracks.contains_key(&it.0))
+    }
+
+    /// How many of the folder's gaps it has gone back for and passed. One that is still there is marked anew.
+    pub fn gaps_passed(&self) -> usize {
+        let has_passed = |it: &&(RegionId, Tick)| self.tracks[&it.0].reached() >= Some(it.1);
+        self.refetched.iter().filter(|it| self.from.is_none() && has_passed(it)).count()
     }
 
     /// The first and the last tick that all of our regions have.
@@ -227,6 +262,7 @@ impl RecordingClient {
     pub fn has_reached_its_end(&self) -> bool {
         let has_it = |track: &Track| track.ticks.is_some_and(|it| it.end >= self.until);
         match self.is_end_archived() {
+            _ if self.may_go_back() => false,
             true => self.tracks.values().all(|it| has_it(it) || it.is_archived()),
             false => self.ticks().is_some_and(|ticks| ticks.end >= self.until),
         }
@@ -308,7 +344,7 @@ impl RecordingClient {
 
     /// Has the next batch written when it is due. It waits for the disk only if that batch is full.
     fn mind_writer(&mut self, moment: Moment) -> Result<()> {
-        if self.writer.is_busy() && !self.writer.is_full() {
+        if self.may_go_back() || (self.writer.is_busy() && !self.writer.is_full()) {
             return Ok(());
         }
         self.await_sync()?;
@@ -342,16 +378,22 @@ impl RecordingClient {
         let saved = &self.place_file.place.ticks;
         let has_begun =
             tracks.iter().any(|(it, track)| track.place().is_some() && !saved.contains_key(it));
-        if *at >= self.next_save || has_begun {
+        // Our own receipt may hide that we have joined on, so that is saved first.
+        let was_unjoined = self.unjoined(tracks).count();
+        self.see_what_is_recorded(*due);
+        if *at >= self.next_save || has_begun || self.unjoined(tracks).count() < was_unjoined {
             self.save_place(&synced)?;
-            self.warn_of_skipped_ticks(*due);
+            self.warn_of_skipped_ticks(tracks);
         }
+        let (place, may_sign) = (&self.place_file.place, !self.may_go_back());
         let progress = |recorders: &Recorders, slack| {
-            let start = |region| self.place_file.place.start(region, &tracks[&region]);
-            let joined = |region, end| recorders.joined(region, start(region), end);
+            let joined = |region, end| {
+                let start = place.start(region, &tracks[&region]);
+                recorders.joined(region, (start, end), place.seen(region))
+            };
             receipt::progress(tracks, awaited.iter().copied(), (*at, *due), slack, joined)
         };
-        if let Some(naming) = &self.naming {
+        if let Some(naming) = self.naming.as_ref().filter(|_| may_sign) {
             naming.confirm(&mut self.session, progress);
         }
 
@@ -364,14 +406,26 @@ impl RecordingClient {
         Ok(())
     }
 
+    fn see_what_is_recorded(&mut self, due: Tick) {
+        let Some(naming) = &self.naming else { return };
+        for region in self.tracks.keys() {
+            if let Some(owed) = naming.owed_after(&self.session, *region, (due, self.until)) {
+                self.place_file.place.see(*region, owed);
+            }
+        }
+    }
+
+    /// How far each region is recorded in which we began later than that.
+    fn unjoined(&self, tracks: &BTreeMap<RegionId, Track>) -> impl Iterator<Item = Option<Tick>> {
+        let place = &self.place_file.place;
+        let late = tracks.iter().filter(|(it, track)| place.seen(**it) < place.start(**it, track));
+        late.map(|(region, _)| place.seen.get(region).copied())
+    }
+
     /// It can have begun too late only while it had no name.
-    fn warn_of_skipped_ticks(&self, due: Tick) {
-        let unjoined = self.tracks.iter().filter_map(|(region, track)| {
-            let owed =
-                self.naming.as_ref()?.owed_after(&self.session, *region, (due, self.until))?;
-            (owed < self.place_file.place.start(*region, track)).then_some(owed)
-        });
-        if let Some(owed) = unjoined.min() {
+    fn warn_of_skipped_ticks(&self, tracks: &BTreeMap<RegionId, Track>) {
+        if let Some(owed) = self.unjoined(tracks).flatten().min().filter(|_| self.naming.is_some())
+        {
             tracing::warn!(
                 "this recording began later than tick {owed}, where the named ones end. It signs for nothing \
                  more until one of those has the ticks between, so run that, or name a recorder in a new folder"

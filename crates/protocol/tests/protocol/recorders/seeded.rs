@@ -17,6 +17,10 @@ struct Recording {
     terms: RecorderTerms,
     /// By region: the tick that it chose to begin after, and its last.
     ticks: [(u32, u32); 2],
+    /// The furthest that it has seen each region to be recorded.
+    seen: [Tick; 2],
+    /// Whether nobody owed the ticks that it left out, when it was named.
+    may_skip: [bool; 2],
     is_running: bool,
 }
 
@@ -76,7 +80,19 @@ impl Story {
         };
         self.log.file(Filing::Name(terms.clone()), &[0, 1, 2, agency]);
         let from = if self.dice.random() { 0 } else { self.reached() / STRIDE * STRIDE };
-        self.recordings.push(Recording { terms, ticks: [(from, from); 2], is_running: false });
+        // The regions' checkpoints are staggered, and it has yet to reach some.
+        let ticks = REGIONS.map(|_| {
+            let [start, end] =
+                [2, 4].map(|it| from.saturating_sub(self.dice.random_range(0..it) * STRIDE));
+            (start, end.min(start))
+        });
+        let seen =
+            REGIONS.map(|it| self.log.entry.annex.recorders.recorded(it).unwrap_or_default());
+        let may_skip = REGIONS.map(|it| {
+            let truth = &self.truths[it.index()];
+            !truth.has_recorder || ticks[it.index()].0 <= seen[it.index()].0
+        });
+        self.recordings.push(Recording { terms, ticks, seen, may_skip, is_running: false });
         for region in regions {
             self.truths[region.index()].has_recorder = true;
         }
@@ -104,12 +120,14 @@ impl Story {
     }
 
     /// Each running recorder fetches a few strides of each region, and signs for what joins on.
-    fn record(&mut self) -> Vec<Arc<SignedFiling>> {
+    fn record(&mut self, seed: u64) -> Vec<Arc<SignedFiling>> {
         let (Log { fixture, entry }, mut receipts) = (&self.log, Vec::new());
         let is_at_work = |it: &&mut Recording| {
             it.is_running && fixture.world.edition().is_member(it.terms.agency)
         };
-        for Recording { terms, ticks, .. } in self.recordings.iter_mut().filter(is_at_work) {
+        for Recording { terms, ticks, seen, may_skip, .. } in
+            self.recordings.iter_mut().filter(is_at_work)
+        {
             let mut fetch = |region: RegionId| {
                 let (truth, (start, end)) =
                     (&mut self.truths[region.index()], &mut ticks[region.index()]);
@@ -117,10 +135,18 @@ impl Story {
                 for _ in 0..self.dice.random_range(0..4) {
                     if *end + STRIDE <= entry.reached.0 {
                         *end += STRIDE;
-                        truth.recorded.insert(*end);
+                        truth.recorded.extend((*end > *start).then_some(*end));
                     }
                 }
-                (region, entry.annex.recorders.joined(region, Tick(*start), Tick(*end)))
+                let (recorders, seen) = (&entry.annex.recorders, &mut seen[region.index()]);
+                *seen = recorders.recorded(region).unwrap_or(entry.reached).max(*seen);
+                let signed = recorders.joined(region, (Tick(*start), Tick(*end)), *seen);
+                let is_wedged = may_skip[region.index()] && signed < Tick(*end);
+                assert!(
+                    !is_wedged,
+                    "seed {seed}: it signs for {signed} of region {region}, and has {end}"
+                );
+                (region, signed)
             };
             let halted = terms.regions.iter().map(&mut fetch).collect();
             let receipt =
@@ -160,7 +186,7 @@ fn no_tick_is_deleted_that_no_recording_has_unless_operators_dropped_the_last_re
                     story.recordings[index].is_running ^= true;
                 }
                 _ => {
-                    let receipts = story.record();
+                    let receipts = story.record(seed);
                     story.log.enter(story.reached() + STRIDE, receipts);
                 }
             }
