@@ -21,8 +21,13 @@ An expulsion uses this to name the seats that its agency was only promised ([M31
 
 The model is the seeded test in `amend/src/stories.rs`, which runs the real drafting, review and epochs: 60 seeds of 20 drafts, with up to two takeovers before each step. Without the check it fails at its first seed.
 
-**Left.** A claim by a third agency can void an expulsion that names the same seat, and so can a takeover from a server that was to be given one. The agencies then sign again.
+**An expulsion passes a seat on** if the server that it was meant for has since been retired, or is being replaced ([M3732](bugs/M3732-an-expulsion-undid-a-replacement.md), [M3733](bugs/M3733-a-claim-voided-its-own-expulsion.md)).
+The clauses that do so follow its `Seated`, and every reader derives them again. A retired server's seat goes to a colleague if one can sit there, and otherwise to the least loaded server that can. Nobody loses a seat by it but the expelled agency.
+The tester proposed to settle both when drafting, with a `Promise` after the `Reseat` and a server that stays seated. But no server is right in every order of the claims: if the successor claims first, the old server is retired and the `Promise` is void.
+
+**Left.** A claim by a third agency can void an expulsion that names the same seat. The agencies then sign again. An agency that claims its seats becomes a voter, so its expulsion may need one more signature.
 
 My first rule took any colleague of a retired server for its standby, and an existing test caught that. The retired server must have been the seat's last holder.
 
-**A promise that changed.** Promise 303 said "a takeover voids no draft", and the manual "If any reconfiguration but a takeover is enacted first, ... propose again". A takeover now voids a draft that would do what its signers were not shown.
+**A promise that changed.** Promise 303 said "a takeover voids no draft", and the manual "If any reconfiguration but a takeover is enacted first, ... propose again". A takeover now voids a draft that would do what its signers were not shown, since to enact it would retire a healthy server.
+The first new words were "voids only a proposal that would then displace a server not shown". They were untrue, since a draft that gives a seat to a server that has been replaced since is void too, as it always was. The manual now says "could then not be done as shown".

@@ -92,7 +92,7 @@ pub fn check_quorums(
     commits: impl Fn(RegionId) -> Option<EditionId>,
 ) -> Result<()> {
     let edition = world.edition();
-    for (region, _, server) in amendment.seats() {
+    for (region, seat, server) in amendment.seats() {
         ensure!(world.has_region(region), "the world has no region {region}");
         let since = edition.roster_since(region);
         let said = edition.group(region).iter().filter_map(|it| replica_of(reports, *it, region));
@@ -106,8 +106,10 @@ pub fn check_quorums(
              See `baton status` and `baton amend status`",
             world.quorum()
         );
+        let is_promise = amendment.clauses.contains(&Clause::Promise { region, seat, server });
+        let is_new = server.index() >= edition.servers().len();
         ensure!(
-            server.index() >= edition.servers().len() || report_of(reports, server).is_some(),
+            is_new || is_promise || report_of(reports, server).is_some(),
             "server {server} does not answer, so region {region} would lose a vote"
         );
     }
@@ -305,6 +307,23 @@ mod tests {
         assert!(!allows([Voting, Voting, Restoring, Restoring]));
         assert!(allows([Voting, Voting, Voting, Restoring]), "one liar holds up nothing");
         assert!(allows([Restoring, Voting, Voting, Restoring]), "the leaver's word is not needed");
+    }
+
+    #[test]
+    fn a_silent_server_can_be_promised_a_seat_but_not_given_one() {
+        let mut fixture = Fixture::grid(1, 1, 1);
+        let mut adding = fixture.replacement(ServerId(0), 50);
+        adding.clauses.retain(|it| matches!(it, Clause::AddServer { .. }));
+        let (enacted, world) = (fixture.enact(fixture.bill(adding, &[0, 1])), &fixture.world);
+        Verifier::new(world.clone()).learn(enacted).unwrap();
+        let reports = [0, 1, 2, 3].map(|id| report(world, id, Standing::Voting));
+        let allows = |clause| {
+            let amendment = Amendment::to(world.edition(), vec![clause]);
+            check_quorums(world, &amendment, &reports, |_| None).is_ok()
+        };
+        let (region, seat, server) = (RegionId(0), Seat(0), ServerId(4));
+        assert!(allows(Clause::Promise { region, seat, server }));
+        assert!(!allows(Clause::Reseat { region, seat, server }));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_protocol::{AgencyId, Amendment, AmendmentError, Edition, RegionId, ServerId, World};
+use baton_protocol::{AgencyId, AmendmentError, Edition, RegionId, Seat, ServerId, World};
 use baton_setup::Draft;
 
 use crate::REFUSED;
@@ -39,11 +39,16 @@ pub fn review<'a>(world: &World, draft: &'a Draft) -> Result<Vec<Reviewed<'a>>> 
         if amendment.taker(world).is_none() {
             amendment.check_stands(&drafted, &before, f)?;
         }
+        check_replacements_stand(&drafted, amendment.upon(&drafted).seats(), f)?;
         (drafted, edition) = (drafted.after(amendment, f)?, before.after(amendment, f)?);
         let (retires, amendment) = (amendment.retires(&before, f)?, &amendment.upon(&before));
-        let after = edition.as_promised(f, |it| amendment.seats().any(|(.., to)| to == it));
+        let after = edition.as_promised(f, |it| step.amendment.seats().any(|(.., to)| to == it));
         check_none_returns(&before, &after)?;
-        check_replacements_stand(&before, amendment, f)?;
+        // An expulsion has promised its seats anew where that is needed.
+        let is_members = |&(region, seat, _): &(RegionId, Seat, ServerId)| {
+            before.server_at(region, seat).is_some_and(|it| after.is_member(after.agency_of(it)))
+        };
+        check_replacements_stand(&before, amendment.seats().filter(is_members), f)?;
         check_stewards(&before, &after)?;
         check_stewards(&before.as_promised(f, |_| true), &edition.as_promised(f, |_| true))?;
         let lack =
@@ -74,9 +79,13 @@ fn check_none_returns(before: &Edition, after: &Edition) -> Result<()> {
 
 /// Refuses an amendment that gives a seat to a server that is being replaced, or to its successor. Either
 /// would leave the old server seated when the groups are whole, and its operator destroys its key.
-fn check_replacements_stand(before: &Edition, amendment: &Amendment, f: usize) -> Result<()> {
+fn check_replacements_stand(
+    before: &Edition,
+    seats: impl Iterator<Item = (RegionId, Seat, ServerId)>,
+    f: usize,
+) -> Result<()> {
     let (then, successors) = (before.as_promised(f, |_| true), before.successors());
-    for (.., server) in amendment.seats() {
+    for (.., server) in seats {
         ensure!(!then.is_retired(server), "server {server} is being replaced");
         ensure!(
             !successors.contains(&server),

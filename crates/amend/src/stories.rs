@@ -216,6 +216,49 @@ fn no_agency_voids_its_own_expulsion_by_a_claim_or_a_takeover() {
 }
 
 #[test]
+fn an_expulsion_undoes_no_replacement_whoever_claims_first() {
+    for order in [&[0][..], &[1], &[0, 1], &[1, 0]] {
+        let mut town = Town::new();
+        let (guest, giver) = town.admit();
+        let change = town.replacement(giver, false);
+        town.make(&change);
+        let successor = town.edition().server_ids().last().unwrap();
+        let agency = town.edition().agency_of(guest);
+        let draft = town.draft(&Change::Expel { agency, heir: AgencyId(0) }).unwrap();
+        order.iter().for_each(|it| town.claim([guest, successor][*it]));
+        review(&town.fixture.world, &draft).unwrap();
+        town.submit(&draft.amendment).unwrap();
+        town.edition().successors().into_iter().for_each(|it| town.claim(it));
+        assert!(town.edition().is_retired(giver), "{order:?}");
+        assert_eq!(town.edition().hosted_by(successor).count(), 4, "{order:?}");
+    }
+}
+
+#[test]
+fn a_claim_that_retires_the_server_that_made_room_does_not_void_the_expulsion() {
+    let mut town = Town::new();
+    let (guest, giver) = town.admit();
+    let colleague = town.add_standby(town.edition().agency_of(giver));
+    let promised = Vec::from_iter(town.edition().seats_of(guest).into_iter().map(|it| it.0));
+    let regions = town.edition().hosted_by(giver).filter(|it| !promised.contains(it)).collect();
+    town.make(&Change::Move { regions, from: Some(giver), to: Some(colleague) });
+    let agency = town.edition().agency_of(guest);
+    let draft = town.draft(&Change::Expel { agency, heir: AgencyId(0) }).unwrap();
+    town.claim(guest);
+    review(&town.fixture.world, &draft).unwrap();
+
+    let mut forged = draft.amendment.upon(town.edition());
+    forged
+        .clauses
+        .retain(|it| !matches!(it, Clause::Reseat { region, .. } if *region == promised[0]));
+    assert_eq!(forged.outcome(&town.fixture.world).err(), Some(AmendmentError::OtherPredecessor));
+
+    town.submit(&draft.amendment).unwrap();
+    assert_eq!(town.doomed(), [giver, guest].into());
+    assert_eq!(town.edition().hosted_by(colleague).count(), 4);
+}
+
+#[test]
 fn an_altered_copy_of_a_proposal_does_not_take_its_place() {
     let mut town = Town::new();
     (0..4).for_each(|it| _ = town.add_standby(AgencyId(it)));
@@ -299,4 +342,49 @@ fn what_is_enacted_is_what_was_shown_whatever_takes_over_between_the_signatures(
         }
     }
     assert!(outlasted > 100 && voided > 10, "{outlasted} outlasted a takeover, {voided} did not");
+}
+
+/// A guest is expelled after any few changes, and then any servers claim or take over.
+#[test]
+fn no_expulsion_undoes_a_replacement_or_is_voided_by_its_own_agency() {
+    let mut contested = 0;
+    for seed in 0..300 {
+        let (mut town, mut dice) = (Town::new(), StdRng::seed_from_u64(seed));
+        let (guest, _) = town.admit();
+        let agency = town.edition().agency_of(guest);
+        for _ in 0..dice.random_range(0..6) {
+            let change = town.any_change(&mut dice);
+            let Some(draft) = town.draft(&change) else { continue };
+            draft.steps().for_each(|step| town.submit(&step.amendment).unwrap());
+        }
+        let Some(draft) = town.draft(&Change::Expel { agency, heir: AgencyId(0) }) else {
+            continue;
+        };
+        let (mut stood, f) = (true, town.fixture.world.f());
+        for _ in 0..4 {
+            let before = town.edition().clone();
+            town.any_takeover(&mut dice);
+            let (world, now) = (&town.fixture.world, town.edition());
+            let is_theirs = |it: ServerId| now.agency_of(it) == agency;
+            let is_own =
+                (&now.seated_servers() - &before.seated_servers()).into_iter().any(is_theirs);
+            let verdict = review(world, &draft).map(drop);
+            assert!(verdict.is_ok() || !(stood && is_own), "seed {seed}: {verdict:?}");
+            contested += usize::from(stood && is_own);
+            stood = verdict.is_ok();
+        }
+        let (before, doomed) = (town.edition().clone(), town.doomed());
+        if town.submit(&draft.amendment).is_ok() {
+            let then = town.edition().as_promised(f, |_| true);
+            for (region, seat, to) in before.promises() {
+                let old = before.server_at(region, seat).unwrap();
+                let is_replaced =
+                    before.agency_of(old) == before.agency_of(to) && doomed.contains(&old);
+                assert!(!is_replaced || then.is_retired(old), "seed {seed}: server {old} stays");
+            }
+        } else {
+            assert!(!stood, "seed {seed}");
+        }
+    }
+    assert!(contested > 100, "only {contested} expulsions were contested");
 }

@@ -88,7 +88,7 @@ pub enum Clause {
     /// Blocks are played by the rules of format 12 from now on. Only an older world needs it.
     Format12,
     /// Stands for a signed [`Clause::Reseat`] that changes nothing, since that server has the seat already,
-    /// or the standby that has replaced it.
+    /// or the standby that has replaced it. In an expulsion, clauses for the same seat may follow in its place.
     Seated {
         region: RegionId,
         seat: Seat,

@@ -55,10 +55,12 @@ pub enum AmendmentError {
         "it promises a seat to server {0}, which is no standby, or is of a world that has yet to be upgraded"
     )]
     NoSuccessor(ServerId),
-    #[error("it gives a seat to server {0}, which a standby has replaced since it was drafted")]
+    #[error("it gives a seat to server {0}, which has been retired since it was drafted")]
     TakenOver(ServerId),
     #[error("it would now take the place of server {0}, which its signers were not shown")]
     Unshown(ServerId),
+    #[error("it would now keep server {0} in a group, though that is being replaced")]
+    Unreplaced(ServerId),
     #[error("it is void, and must be drafted again, since a server has taken over meanwhile: {0}")]
     Void(Box<AmendmentError>),
     #[error("it needs {0}")]

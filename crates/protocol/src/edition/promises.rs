@@ -42,6 +42,15 @@ impl Edition {
         self.promised.values().copied().collect()
     }
 
+    /// The standby of its own agency that is to replace a server.
+    pub(crate) fn successor_of(&self, server: ServerId) -> Option<ServerId> {
+        let is_replacing = |&(region, seat, to): &(RegionId, Seat, ServerId)| {
+            self.server_at(region, seat) == Some(server)
+                && self.agency_of(to) == self.agency_of(server)
+        };
+        self.promises().find(is_replacing).map(|(.., to)| to)
+    }
+
     /// The seats that a server holds, or else those that it has been promised.
     pub fn seats_of(&self, server: ServerId) -> Vec<(RegionId, Seat)> {
         let held = self.hosted_by(server).filter_map(|it| Some((it, self.seat_of(it, server)?)));
@@ -61,13 +70,15 @@ impl Edition {
         then
     }
 
-    /// A promise lapses when its seat changes hands, or an outsider's when it passes to another agency. It also
+    /// A promise lapses when its seat later changes hands, or an outsider's when it passes to another agency. It also
     /// does once its server is seated or retired, or that server's agency has another seat in the group.
     pub(super) fn drop_lapsed_promises(&mut self, before: &Self) {
         let mut promised = std::mem::take(&mut self.promised);
         promised.retain(|&(region, seat, claimant), server| {
             let [was, is] = [before, self].map(|it| it.group(region)[seat.index()]);
+            let is_new = before.promised.get(&(region, seat, claimant)) != Some(server);
             let has_stayed = match claimant {
+                _ if is_new && before.plays_format12() => true,
                 Claimant::Colleague => was == is,
                 Claimant::Outsider => self.agency_of(was) == self.agency_of(is),
             };
