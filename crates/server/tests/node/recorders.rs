@@ -159,6 +159,26 @@ fn a_group_that_is_cut_off_keeps_its_ticks_for_a_recorder_that_is_named_meanwhil
 }
 
 #[test]
+fn with_no_named_recorder_a_long_lease_keeps_no_more_than_the_ticks_of_one_entry() {
+    let mut crews = Crews::with(|charter| {
+        (charter.limits.keep_ticks, charter.limits.checkpoint_ticks) = (40, 50);
+        charter.limits.checkpoint_delay_ticks = 20;
+        (charter.limits.lease_s, charter.limits.outage_s) = (600, 3_600);
+    });
+    // An entry comes every sixth of the lease. The log is trimmed by checkpoints and segments.
+    let kept_max = 100 * 20 + 200;
+    crews.run_ms(115_000);
+    for _ in 0..20 {
+        crews.run_ms(5_000);
+        let tick = Tick(last_tick(&crews) - kept_max);
+        crews.submit(&Request::Await { region: ABROAD, tick });
+        let answers = crews.run_ms(200);
+        assert!(!answers.is_empty(), "nobody answers for {tick}");
+        assert!(!answers.iter().any(|it| matches!(it, Response::Block(_))), "{tick} is still kept");
+    }
+}
+
+#[test]
 fn a_seat_that_never_hears_of_a_receipt_does_not_keep_it_out() {
     let mut crews = brief();
     let terms = name(&mut crews, 0, 3_600);

@@ -185,6 +185,7 @@ fn lost_events_that_are_no_longer_owed_are_not_fetched_and_are_said_to_be_trimme
     for _ in 0..KEEP_STEPS + CHECKPOINT_STEPS {
         rig.commit(WEST);
     }
+    rig.renew(rig.heights[0]);
     let oldest = Tick(STEP_TICKS + 1);
     assert_eq!(
         rig.store.history().block_at(WEST, Tick(1)).err(),

@@ -73,13 +73,13 @@ struct Rig {
     heights: [u32; 2],
     /// The size of the changes in each new block.
     block_bytes: usize,
+    /// Whether each step brings an entry. Format 8 had none.
+    has_council: bool,
 }
 
 impl Rig {
     fn new() -> Self {
-        // No council sits here, and a store keeps all that is played on its last entry's lease.
-        let fixture = Fixture::with(2, 1, 1, |_, _| Vec::new(), |it| it.limits.lease_s = 5);
-        let (fixture, disk) = (Arc::new(fixture), Arc::new(CachedDisk::default()));
+        let (fixture, disk) = (Arc::new(Fixture::grid(2, 1, 1)), Arc::new(CachedDisk::default()));
         init_disk(&fixture, ServerId(0), disk.clone());
         let (store, logged_votes) = open(&fixture, disk.clone()).unwrap();
         Self {
@@ -90,6 +90,7 @@ impl Rig {
             now: Moment(0),
             heights: [0; 2],
             block_bytes: 300,
+            has_council: true,
         }
     }
 
@@ -185,7 +186,21 @@ impl Rig {
             self.now = self.now + STEP;
             self.store.age(self.now);
             regions.iter().for_each(|region| self.commit(*region));
+            if self.has_council {
+                self.renew(self.heights[0].max(self.heights[1]));
+            }
             self.flush();
+        }
+    }
+
+    /// The council leases anew from this step. An entry that names recorders is left as it is.
+    fn renew(&mut self, step: u32) {
+        let (first, clock) = (self.fixture.world.first_entry(), &mut self.store.clock);
+        if clock.newest().is_none_or(|it| it.entry.annex.recorders.listed().is_empty()) {
+            let reached = Tick(step * STEP_TICKS);
+            let leased = reached.plus(first.leased.0);
+            let entry = ClockEntry { reached, leased, ..ClockEntry::clone(first) };
+            clock.keep_entry(&mut self.store.log, self.fixture.certify_entry(entry));
         }
     }
 

@@ -125,6 +125,7 @@ fn evidence_outlives_every_segment_and_each_offence_is_kept_once() {
 #[test]
 fn a_tick_is_said_to_be_gone_only_if_no_mate_owes_it() {
     let mut rig = Rig::new();
+    rig.renew(40);
     (35..=40).for_each(|height| rig.add_past(height));
     let why =
         |tick| rig.store.history().block_at(WEST, tick).map(|(block, _)| block.header().height.0);
@@ -146,6 +147,7 @@ fn a_tick_is_said_to_be_gone_only_if_no_mate_owes_it() {
 #[test]
 fn the_gaps_are_the_owed_blocks_and_then_the_owed_checkpoints_newest_first() {
     let mut rig = Rig::new();
+    rig.renew(40);
     rig.install(36);
     assert_eq!(rig.gap(), None, "without a block, it cannot know what is owed");
     for height in (25..=40).rev() {

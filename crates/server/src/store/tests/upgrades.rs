@@ -21,7 +21,7 @@ fn older(mut rig: Rig) -> Rig {
 }
 
 fn played() -> Rig {
-    let mut rig = Rig::new();
+    let mut rig = Rig { has_council: false, ..Rig::new() };
     rig.run(2, &[WEST]);
     rig
 }
