@@ -17,7 +17,6 @@ from conftest import BATON, PATIENCE_S, ROOT, eventually, free_ports, lacking
 from known import demand, known
 from test_amendments import enact
 from test_html_report import feature
-from test_people import status
 
 CUES = """number,time,cue,description,command
 1,00:00:00,,The truck,"spawn vehicle --name Truck --at 100,500"
@@ -156,18 +155,3 @@ def test_a_turkish_name_in_capitals_makes_no_second_shape(make_world):
 
     shapes = eventually(current, "a list that is not stale")
     demand(len(shapes) == 1, [it["properties"]["baton_name"] for it in shapes])
-
-
-@known("G3651")
-def test_an_expired_token_reads_nothing_through_a_slow_gateway_that_has_heard_no_server(
-    make_world, tmp_path, monkeypatch
-):
-    world = make_world("--grid", "1x1")
-    link = world.run("people", "add", "Gone", "--expires", "+2s", "--tokens", tmp_path)
-    for server in world.servers.values():
-        server.kill()
-    time.sleep(3)
-    for name, value in wrong_clock(-3600).items():
-        monkeypatch.setenv(name, value)
-    gateway = world.gateway("--tokens", tmp_path, "--timeout", 2)
-    demand(status(gateway, link.strip().partition("#token=")[2]) != 200, "it is answered")

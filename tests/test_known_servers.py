@@ -26,13 +26,17 @@ STANDBYS = "--grid", "1x1", "--standbys", 4, "--standby-after", 6
 
 
 class CutWorld(World):
-    """Eight servers behind relays, which know who has dialled, and can drop what two exchange."""
+    """Eight servers behind relays, which know who has dialled, and can drop what two exchange.
+
+    `is_late` holds back what a server sends to its clients.
+    """
 
     def start_servers(self):
         self.charter = tomllib.loads((self.folder / "world.toml").read_text())
         self.inner, self.metrics = free_ports(), free_ports()
         forking = multiprocessing.get_context("fork")
         self.pids, self.is_cut = forking.Array("i", SERVERS), forking.Array("b", SERVERS**2)
+        self.is_late = forking.Array("b", SERVERS)
         for number in range(SERVERS):
             self.start(number)
         relays = forking.Process(target=lambda: asyncio.run(self.relay_all()))
@@ -74,9 +78,11 @@ class CutWorld(World):
     async def relay(self, number):
         port = int(self.charter["server"][number]["address"].rpartition(":")[2])
 
-        async def copy(reader, writer, dialler):
+        async def copy(reader, writer, dialler, is_to_a_client=False):
             with contextlib.closing(writer), contextlib.suppress(OSError):
                 while data := await reader.read(1 << 16):
+                    if is_to_a_client and self.is_late[number]:
+                        await asyncio.sleep(0.4)
                     if dialler is None or not self.is_cut[dialler * SERVERS + number]:
                         writer.write(data)
 
@@ -85,7 +91,8 @@ class CutWorld(World):
                 _, source = writer.get_extra_info("peername")
                 dialler = await asyncio.to_thread(self.dialler, source, port)
                 back, onward = await asyncio.open_connection("127.0.0.1", self.inner + number)
-                await asyncio.gather(copy(reader, onward, dialler), copy(back, writer, dialler))
+                answers = copy(back, writer, dialler, dialler is None)
+                await asyncio.gather(copy(reader, onward, dialler), answers)
 
         await (await asyncio.start_server(join, "127.0.0.1", port)).serve_forever()
 
@@ -154,6 +161,28 @@ def test_status_is_unwell_while_a_split_holds_a_border(cut_world):
         return ran.returncode == 0 and json.loads(ran.stdout)["regions"][0]["held_borders"]
 
     demand(not within(30, is_said_to_be_well), "it exits with 0, and lists a held border")
+
+
+@known("G3651")
+def test_reports_that_cross_from_a_late_region_count_as_applied(cut_world):
+    world = cut_world("--grid", "2x1", "--servers", SERVERS)
+    gateway = world.gateway()
+
+    def superseded_on_the_way_to(x_m):
+        tally = gateway.json("/v1/reports", {"key": ["car"], "x_m": x_m, "y_m": 500})
+        assert tally["failures"] == []
+
+        def has_arrived():
+            seen = gateway.json("/v1/snapshot")["entities"]
+            return [(it["x_m"], it["state"]) for it in seen] == [(x_m, "free")]
+
+        eventually(has_arrived, "the car")
+        return tally["superseded"]
+
+    assert not superseded_on_the_way_to(990)
+    for number in world.charter["region"][0]["servers"]:
+        world.is_late[number] = True
+    demand(not any(superseded_on_the_way_to(it) for it in [1010, 990] * 12), "its own copy won")
 
 
 @known("M3616")
