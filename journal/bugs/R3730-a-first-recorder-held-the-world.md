@@ -12,4 +12,4 @@
 
 **Cost.** One more tick for each region in `recorder.place`.
 
-**Tests.** `no_tick_is_deleted_that_no_recording_has_unless_operators_dropped_the_last_recorder` now has staggered starts and early first receipts, and asks that a recorder which skipped nothing that was owed signs for all that it has.
+**Tests.** `no_tick_is_deleted_that_no_recording_has_unless_operators_dropped_the_last_recorder` now has staggered starts and groups that give no checkpoint before the first receipt, and asks that a recorder which skipped nothing that was owed signs for all that it has. Staggered starts alone did not catch the bug, since the model's servers delete all that they may.

@@ -420,10 +420,10 @@ fn ticks_that_were_skipped_after_an_archived_session_do_not_count_as_recorded() 
     shell.is_unknown(&rest, "it begins only at tick");
 }
 
-#[test]
-fn a_recorder_with_a_late_from_neither_skips_nor_signs_for_ticks_that_no_recording_has() {
+/// Returns a tick that has been played, and is several checkpoints after its named recorder stopped.
+fn long_after_its_recorder() -> (Shell, Background, u64) {
     let shell = owing_few_ticks("--grid 1x1 --population 10 --lease 20");
-    let (_up, first) = (shell.up(".").0, shell.start("record kept"));
+    let (up, first) = (shell.up(".").0, shell.start("record kept"));
     await_named(&shell, 1);
     shell.ok("clock start --speed 10");
     await_recorded(&shell, "kept", 20);
@@ -431,6 +431,12 @@ fn a_recorder_with_a_late_from_neither_skips_nor_signs_for_ticks_that_no_recordi
     let tick = || shell.json("clock")["tick"].as_u64().unwrap();
     let late = tick() + 600;
     eventually(|| (tick() > late + 200).then_some(()));
+    (shell, up, late)
+}
+
+#[test]
+fn a_recorder_with_a_late_from_neither_skips_nor_signs_for_ticks_that_no_recording_has() {
+    let (shell, _up, late) = long_after_its_recorder();
     let signed = |index: usize| shell.json("recorders")["recorders"][index]["tick"].as_u64();
 
     // This one has begun late by the time that it asks for a name.
@@ -446,15 +452,7 @@ fn a_recorder_with_a_late_from_neither_skips_nor_signs_for_ticks_that_no_recordi
 
 #[test]
 fn a_named_recorder_fetches_the_ticks_between_its_own_and_those_that_were_copied_in() {
-    let shell = owing_few_ticks("--grid 1x1 --population 10 --lease 20");
-    let (_up, first) = (shell.up(".").0, shell.start("record kept"));
-    await_named(&shell, 1);
-    shell.ok("clock start --speed 10");
-    await_recorded(&shell, "kept", 20);
-    assert!(first.end("TERM").success());
-    let tick = || shell.json("clock")["tick"].as_u64().unwrap();
-    let late = tick() + 600;
-    eventually(|| (tick() > late + 200).then_some(()));
+    let (shell, _up, late) = long_after_its_recorder();
     shell.ok(&format!("record spare --unnamed --from {late} --until {}", late + 100));
     for file in fs::read_dir(shell.path("spare")).unwrap().map(Result::unwrap) {
         if file.file_name().to_string_lossy().ends_with(".part") {

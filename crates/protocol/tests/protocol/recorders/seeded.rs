@@ -80,12 +80,9 @@ impl Story {
         };
         self.log.file(Filing::Name(terms.clone()), &[0, 1, 2, agency]);
         let from = if self.dice.random() { 0 } else { self.reached() / STRIDE * STRIDE };
-        // The regions' checkpoints are staggered, and it has yet to reach some.
-        let ticks = REGIONS.map(|_| {
-            let [start, end] =
-                [2, 4].map(|it| from.saturating_sub(self.dice.random_range(0..it) * STRIDE));
-            (start, end.min(start))
-        });
+        // The regions' checkpoints are staggered.
+        let starts = REGIONS.map(|_| from.saturating_sub(self.dice.random_range(0..2) * STRIDE));
+        let ticks = starts.map(|it| (it, it));
         let seen =
             REGIONS.map(|it| self.log.entry.annex.recorders.recorded(it).unwrap_or_default());
         let may_skip = REGIONS.map(|it| {
@@ -129,13 +126,17 @@ impl Story {
             self.recordings.iter_mut().filter(is_at_work)
         {
             let mut fetch = |region: RegionId| {
+                // Its group is down, and may have given no checkpoint yet.
+                if self.dice.random_bool(0.2) {
+                    return (region, Tick(0));
+                }
                 let (truth, (start, end)) =
                     (&mut self.truths[region.index()], &mut ticks[region.index()]);
                 *end = truth.deleted.max(*end);
                 for _ in 0..self.dice.random_range(0..4) {
                     if *end + STRIDE <= entry.reached.0 {
                         *end += STRIDE;
-                        truth.recorded.extend((*end > *start).then_some(*end));
+                        truth.recorded.insert(*end);
                     }
                 }
                 let (recorders, seen) = (&entry.annex.recorders, &mut seen[region.index()]);
