@@ -46,4 +46,5 @@ Only the first is ten times its size. The servers' memory, their quotas or the t
 - Under a cap, keys and `unknown` commands are let go while over half of the memory is free. Under 1 GiB a gateway levelled off at 380 MiB with keys, and at about 250 with routes.
 - Promise 111 said "A gateway goes on trying the newest 262,144 unknown commands". It now does so as far as its memory goes, since it aborted otherwise.
 - Each update of a watch takes the budget's lock a few times, and a track is one more pointer away. Neither was timed.
-- `heavy` and the loaders take no turns in the crate's own tests. Their semaphores are shared by the process, so a test of 42 watches made the made-up clocks of two others leap to their deadlines.
+- The semaphores of `heavy` and the loaders were shared by the process, so a test of 42 watches made the made-up clocks of two others leap to their deadlines. At first the crate's tests skipped them.
+  Each runtime now has its own, since it is a runtime's threads that they bound. Having the gateway own them would have meant a new argument for some twenty callers.

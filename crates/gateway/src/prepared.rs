@@ -12,9 +12,8 @@ use axum::{
 };
 use flate2::{Compress, Compression, Crc, FlushCompress};
 use moka::{future::Cache, policy::EvictionPolicy};
-use tokio::sync::Semaphore;
 
-use crate::work::blocking_among;
+use crate::work::{Threads, blocking_among};
 
 /// Level 1 has no codes of its own for each answer, and leaves tiles a third longer. Higher ones gain little.
 pub const GZIP_LEVEL: u32 = 2;
@@ -123,7 +122,7 @@ impl PreparedAnswers {
         encoding: Encoding,
         make: impl FnOnce() -> String + Send + 'static,
     ) -> Arc<Prepared> {
-        static THREADS: Semaphore = Semaphore::const_new(4);
+        static THREADS: Threads = Threads::at_most(4);
         let prepare = move || Arc::new(Prepared::new(make().into(), encoding));
         self.0.get_with((name, encoding), blocking_among(&THREADS, prepare)).await
     }

@@ -1,6 +1,13 @@
 //! Work that takes a thread, and the bounds on how much of it is in hand.
 
-use std::{future::ready, io, num::NonZero, sync::Arc, thread, time::Duration};
+use std::{
+    future::ready,
+    io,
+    num::NonZero,
+    sync::{self, Arc, Weak},
+    thread,
+    time::Duration,
+};
 
 use futures_util::{
     StreamExt,
@@ -8,7 +15,7 @@ use futures_util::{
 };
 use rustix::process::{getpriority_process, setpriority_process};
 use tokio::{
-    runtime::{Builder, Handle, Runtime},
+    runtime::{self, Builder, Handle, Runtime},
     sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, watch},
     time::{sleep, timeout},
 };
@@ -142,17 +149,44 @@ pub fn cores() -> usize {
 
 /// [`blocking`], for work that thousands may ask for at once. It takes only a few threads.
 pub async fn heavy<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    static THREADS: Semaphore = Semaphore::const_new(HEAVY_THREADS_MAX);
+    static THREADS: Threads = Threads::at_most(HEAVY_THREADS_MAX);
     blocking_among(&THREADS, work).await
+}
+
+/// How many of a runtime's blocking threads one sort of work may take. No runtime waits for another's threads.
+pub struct Threads {
+    count: usize,
+    /// A runtime's semaphore lasts for as long as somebody has a turn or waits for one.
+    turns: sync::Mutex<Vec<(runtime::Id, Weak<Semaphore>)>>,
+}
+
+impl Threads {
+    pub const fn at_most(count: usize) -> Self {
+        Self { count, turns: sync::Mutex::new(Vec::new()) }
+    }
+
+    pub async fn turn(&self) -> OwnedSemaphorePermit {
+        self.of(Handle::current().id()).acquire_owned().await.expect("it is never closed")
+    }
+
+    fn of(&self, runtime: runtime::Id) -> Arc<Semaphore> {
+        let mut turns = self.turns.lock().expect("nothing panics while it is held");
+        turns.retain(|(_, it)| it.strong_count() > 0);
+        let found = turns.iter().filter(|(id, _)| *id == runtime).find_map(|(_, it)| it.upgrade());
+        found.unwrap_or_else(|| {
+            let new = Arc::new(Semaphore::new(self.count));
+            turns.push((runtime, Arc::downgrade(&new)));
+            new
+        })
+    }
 }
 
 /// [`blocking`], on one of so many threads.
 pub async fn blocking_among<T: Send + 'static>(
-    threads: &'static Semaphore,
+    threads: &Threads,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    // Tests share the process, and one in made-up time would see its clock leap while it waited for another's thread.
-    let thread = if cfg!(test) { None } else { Some(threads.acquire().await) };
+    let thread = threads.turn().await;
     blocking(move || {
         let _thread = thread;
         work()
@@ -203,7 +237,20 @@ pub async fn blocking_on<T: Send + 'static>(
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
+
+    #[test]
+    fn work_waits_for_its_own_runtimes_threads_and_for_no_others() {
+        let threads = Threads::at_most(2);
+        let [one, other] = [(); 2].map(|()| Builder::new_current_thread().build().unwrap());
+        let turn = |runtime: &Runtime| runtime.block_on(async { threads.turn().now_or_never() });
+        let (first, _second) = (turn(&one).unwrap(), turn(&one).unwrap());
+        assert!(turn(&one).is_none() && turn(&other).is_some());
+        drop(first);
+        assert!(turn(&one).is_some());
+    }
 
     #[test]
     fn only_a_nice_runtimes_own_threads_give_way() {

@@ -6,7 +6,7 @@ use baton_client::{Error, VerifiedBlock};
 use baton_protocol::{Event, Holding, RegionId, Tick};
 use tokio::{
     runtime::Handle,
-    sync::{Semaphore, watch},
+    sync::watch,
     task::{AbortHandle, yield_now},
     time::{Instant, sleep, timeout},
 };
@@ -17,7 +17,10 @@ use super::{
     source::Source,
     view::View,
 };
-use crate::{headroom::Headroom, work::blocking_among};
+use crate::{
+    headroom::Headroom,
+    work::{Threads, blocking_among},
+};
 
 /// Readers whose ticks are this close share a feed.
 pub(super) const MARGIN_TICKS: u32 = 40;
@@ -27,7 +30,7 @@ const LOAD_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// Loads have threads of their own, so that no answer waits in line behind a whole world's.
-static LOADERS: Semaphore = Semaphore::const_new(8);
+static LOADERS: Threads = Threads::at_most(8);
 
 /// Its task ends when it is dropped.
 pub struct Feed {

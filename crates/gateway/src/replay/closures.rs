@@ -10,16 +10,19 @@ use std::{
 
 use baton_client::Error;
 use baton_protocol::{Event, Kinds, RegionId, Tick};
-use tokio::sync::{Mutex as AsyncMutex, Semaphore};
+use tokio::sync::Mutex as AsyncMutex;
 
 use super::{
     Replay,
     survey::{COUNTS_MAX, Recent, recall},
 };
-use crate::{density::Count, work::blocking_among};
+use crate::{
+    density::Count,
+    work::{Threads, blocking_among},
+};
 
 /// A large world keeps them busy for as long as it plays, and its views must not suffer.
-static READERS: Semaphore = Semaphore::const_new(2);
+static READERS: Threads = Threads::at_most(2);
 /// A viewer who plays will want these next, and finding a place in the recording costs more than reading on.
 const READ_AHEAD_TICKS: u32 = 200;
 

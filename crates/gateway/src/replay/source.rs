@@ -6,17 +6,16 @@ use baton_audit::{RecordedState, TimelineError};
 use baton_client::{Error, Found, Handoff, Patience, VerifiedBlock, VerifiedCheckpoint};
 use baton_protocol::{Edition, RegionId, Tick, Verifier, World};
 use futures_util::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream};
-use tokio::sync::Semaphore;
 
 use super::Replay;
 use crate::{
     mirror::{Blocks, Source},
-    work::blocking_among,
+    work::{Threads, blocking_among},
 };
 
 const BLOCKS_AT_ONCE: usize = 32;
 /// More than the cores, since a crew's regions wait while one of them unpacks a chunk for all.
-static READERS: Semaphore = Semaphore::const_new(128);
+static READERS: Threads = Threads::at_most(128);
 
 type Block = Result<Arc<VerifiedBlock>, Error>;
 

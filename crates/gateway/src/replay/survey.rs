@@ -15,10 +15,7 @@ use futures_util::{
     future::{BoxFuture, Shared, join_all},
     stream::FuturesUnordered,
 };
-use tokio::{
-    sync::Semaphore,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Replay, source::unreadable};
@@ -27,7 +24,7 @@ use crate::{
     density::{Count, Headcount},
     error::Result,
     mirror::{Ledger, Mirror, Picture, Source},
-    work::{blocking, heavy},
+    work::{Threads, blocking, heavy},
 };
 
 /// So many regions are loaded for a survey, however long that takes.
@@ -44,7 +41,7 @@ const IDLE: Duration = Duration::from_secs(20);
 pub(super) const COUNTS_MAX: usize = 96;
 /// Viewers who play ask for a new tick each time, and must not push out those who rest.
 const ASKED_MAX: usize = 4_096;
-static COUNTERS: Semaphore = Semaphore::const_new(8);
+static COUNTERS: Threads = Threads::at_most(8);
 
 /// Some regions at one tick, and others at their last checkpoints. One that is in neither is being counted.
 pub struct Survey {
@@ -171,7 +168,7 @@ impl Replay {
     }
 
     async fn count(self: Arc<Self>, region: RegionId, at: Tick) -> Result<Arc<Count>, Error> {
-        let _turn = COUNTERS.acquire().await;
+        let _turn = COUNTERS.turn().await;
         // A region's first checkpoint may be from before the tick with which the replay begins.
         let checkpoint = self.checkpoint(region, None, at.max(self.ticks.start), u64::MAX).await?;
         let count = move || {
