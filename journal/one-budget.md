@@ -37,7 +37,11 @@ Each is one run under a cap of 2 GiB of address space, on a busy machine. Anothe
 | a crowd beside a halt | 1.2 million (0.2) | 538 | 9.9 s |
 | crowds outside a closed region | 2.24 million (0.82) | 357 | 0.1 s |
 
-Only the first is ten times its size. The servers' memory, their quotas or the time bounded the others. Once the watches had ended, the gateway was down to 258 MiB, with both regions still loaded. Memory that `unknown` routes had taken came back only slowly: 609 MiB had become 458 after five minutes, for a reason that was not traced.
+Only the first is ten times its size. The servers' memory, their quotas or the time bounded the others. Once the watches had ended, the gateway was down to 258 MiB, with both regions still loaded.
+
+Memory that `unknown` routes had taken came back only slowly: 609 MiB had become 458 after five minutes. That was no leak. The commands were still waiting for their agency's quota.
+A route of 8 KB costs about 48 KB of it, so the default pays for 130 a second, and tickets showed 125. In a longer run the gateway had 459 MiB five minutes after the servers were back.
+The backlog ended after seven minutes, and within two more it had 91 MiB. Those that expire meanwhile are still sent, which is [G303](bugs/G303-a-backlog-on-a-tiny-budget.md).
 
 ## What stays, and what it costs
 

@@ -307,6 +307,46 @@ def gateway_within(kib, world, monkeypatch, tmp_path, *options):
     return world.gateway(*options)
 
 
+def test_a_gateway_outlives_a_thread_that_gets_a_stack_and_nothing_more(
+    world, monkeypatch, tmp_path
+):
+    stack = 8 << 20
+    monkeypatch.setenv("RUST_MIN_STACK", str(stack))
+    gateway = gateway_within(4_000_000, world, monkeypatch, tmp_path)
+    count, threads = "/v1/counts?region=0&kind=fire", Path(f"/proc/{gateway.child.pid}/task")
+
+    def starts_a_thread():
+        before = set(threads.iterdir())
+        limit_address_space(gateway, stack + resource.getpagesize())
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(gateway.json, [count] * 64))
+        return set(threads.iterdir()) - before
+
+    with gateway.open("/v1/watch?region=0&kind=fire") as watch:
+        watch.readline()
+        eventually(starts_a_thread, "a new thread")
+        assert gateway.json(count)
+
+
+def test_a_gateway_that_runs_short_of_memory_withdraws_unknown_commands(make_world):
+    world = make_world()
+    gateway = world.gateway("--timeout", 3)
+    truck = world.gateway().spawn("vehicle", 5, 5)
+    for server in world.servers.values():
+        server.pause()
+    route = {"route": {"waypoints": [{"x_m": 5 + n % 2, "y_m": 9} for n in range(1_000)]}}
+    drives = [{"drive": {"id": truck, "speed_mps": 1, "plan": route}}] * 50
+    answers = gateway.json("/v1/commands", {"commands": drives})["answers"]
+
+    def codes():
+        paths = [f"/v1/commands/{it['ticket']}" for it in answers]
+        return Counter(gateway.json(it, role="command")["code"] for it in paths)
+
+    assert codes() == {"unknown": 50}
+    limit_address_space(gateway, 32 << 20)
+    eventually(lambda: codes()["exhausted"] > 25, "most of them to be withdrawn")
+
+
 def test_under_a_limit_on_address_space_watches_that_do_not_fit_are_refused(
     world, monkeypatch, tmp_path
 ):

@@ -12,4 +12,4 @@
 
 **Cost.** A command that is withdrawn does not take effect when its region comes back. Its ticket says `exhausted`, so the caller may send it again.
 
-**Test.** `abandoned_commands_are_kept_within_so_many_bytes_and_the_newest_take_effect`.
+**Tests.** `abandoned_commands_are_kept_within_so_many_bytes_and_the_newest_take_effect`, and `test_a_gateway_that_runs_short_of_memory_withdraws_unknown_commands`.

@@ -17,7 +17,10 @@ use std::{
 use rustix::process::{Resource, getrlimit};
 use tokio::{sync::Mutex, time::sleep};
 
-use crate::memory::{self, FLOOR_BYTES, SPARE_BYTES, resident_left, unused_address_space};
+use crate::{
+    memory::{self, FLOOR_BYTES, SPARE_BYTES, resident_left, unused_address_space},
+    work::cores,
+};
 
 /// What loading a region may take. That is enough for about 100,000 entities.
 pub const REGION_BYTES: u64 = 48 << 20;
@@ -27,6 +30,8 @@ const GROWTH: u64 = 10;
 const STEP_BYTES: u64 = 1 << 20;
 /// Downloads and threads take turns, so no more regions than this have memory that is yet to be touched.
 const DECODED_AT_ONCE: u64 = 16;
+/// Rayon's threads under a limit on address space. Each takes a stack, and pages of the allocator's.
+const LIMITED_COUNTERS_MAX: usize = 8;
 const GLANCE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -116,14 +121,32 @@ fn fits_alone(needed: u64) -> bool {
 
 /// Under a limit on address space, starts this program anew with allocators that reserve little of it.
 /// Otherwise glibc's takes 64 MiB for each thread, and mimalloc 1 GiB at a time, which then looks used.
-/// Call it before anything is done.
+/// Its threads then start without alternative stacks too. Call it before anything is done.
 pub fn fit_address_space() -> io::Result<()> {
-    let mut settings = vec![("MALLOC_ARENA_MAX", "1"), ("MIMALLOC_ARENA_RESERVE", "64MiB")];
+    let counters = cores().min(LIMITED_COUNTERS_MAX).to_string();
+    let mut settings = vec![
+        ("MALLOC_ARENA_MAX", "1"),
+        ("MIMALLOC_ARENA_RESERVE", "64MiB"),
+        // Threads' own pages take much of the first arena, and the rest must hold the blocks that are on their way.
+        ("MIMALLOC_RESERVE_OS_MEMORY", "96MiB"),
+        ("RAYON_NUM_THREADS", &counters),
+    ];
     settings.retain(|(name, _)| env::var_os(name).is_none());
-    if unused_address_space().is_none() || settings.is_empty() {
+    if unused_address_space().is_none() || (ignore_fault_signals() && settings.is_empty()) {
         return Ok(());
     }
     Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).envs(settings).exec())
+}
+
+/// Rust maps an alternative stack in each new thread, only to report an overflow by name, and aborts if there is no
+/// room for it. It maps none in a program that starts with these signals ignored. Linux still ends a process that faults.
+///
+/// Says whether they were ignored already.
+#[expect(unsafe_code, reason = "no safe call has a signal ignored")]
+fn ignore_fault_signals() -> bool {
+    // SAFETY: this installs no handler, so no code of ours runs on a signal.
+    let ignore = |signal| unsafe { libc::signal(signal, libc::SIG_IGN) };
+    [libc::SIGSEGV, libc::SIGBUS].map(ignore) == [libc::SIG_IGN; 2]
 }
 
 #[cfg(test)]
