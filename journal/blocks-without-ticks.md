@@ -37,8 +37,8 @@ A seat that rejoins in a pause cannot vouch that the pause is final, as before.
 At first each seat had a ration in each region. A liar [went round that](bugs/C3003-a-liar-filled-disks-in-a-pause.md) by taking its request back, and an empty block in place of an adoption was charged to nobody. Requests are not signed, so no block can be charged to a seat.
 
 Now a chain has a bucket of 12 blocks, and 4 more for each region. Every block without ticks takes one. A minute gives one back, and so does a block with ticks.
-A replica refills its bucket when it first sees a reason: a seat's own request, an adoption, or [a closing](bugs/C3450-a-liar-put-off-a-second-reconfiguration.md). That counts once in each edition, until ticks are played on a full bucket.
-So in one pause and edition a liar gets a refill at each honest mate, and then 1,440 blocks a day. With 20 regions and f = 1, those refills are 276 blocks.
+An adoption or [a closing](bugs/C3450-a-liar-put-off-a-second-reconfiguration.md) refills a replica's bucket, and a seat's own request in one region gives back f+4 blocks: one that is under way, one that leaves it out, one for each liar's older request, its own, and the next. Each reason counts once in each edition, until ticks are played on a full bucket.
+So in one pause and edition a liar gets those at each honest mate, and then 1,440 blocks a day. With 20 regions and f = 1, they are 300 blocks.
 
 | option | verdict |
 | --- | --- |
@@ -48,7 +48,8 @@ So in one pause and edition a liar gets a refill at each honest mate, and then 1
 | A burst of one size for every chain | Not built. A new disk's regions catch up one after another, and each may need two blocks. |
 | A full bucket after any tick, as the rations had | Not built. A slow clock leaves time for a burst between any two ticks. |
 | Demand every request that the last block left out | Not built. A liar gives each mate another nonce, and at f = 2 those may not fit in one block. The oldest of each region is enough, since a liar's later requests queue behind an honest one. |
-| **A bucket that each new reason refills** | Chosen. [Its model](../lab/spec/src/idle/pace.rs) bounds the liar's blocks, and shows that an adoption and a first rejoin never wait. A second rejoin may. |
+| One refill for all of a server's regions | Tried first. A liar [spent it](bugs/C3760-a-liar-spent-a-first-rejoins-blocks.md) before the later regions had caught up. |
+| **A bucket to which each new reason adds** | Chosen. [Its model](../lab/spec/src/idle/pace.rs) bounds the liar's blocks, and shows that an adoption and a first rejoin never wait. A second rejoin may. |
 
 ## Options
 

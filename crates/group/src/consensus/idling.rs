@@ -54,7 +54,8 @@ impl Idling {
 
     fn is_block_due(&mut self, turn: &mut Turn, patch: &Patch) -> bool {
         let reasons = patch.reasons_for_a_block(turn);
-        reasons.iter().for_each(|it| self.pace.on_reason(patch.replicas[0].edition(), *it));
+        let (edition, f) = (patch.replicas[0].edition(), turn.me.world.f());
+        reasons.iter().for_each(|it| self.pace.on_reason(edition, *it, f));
         !reasons.is_empty() && turn.timer.wait_until(self.pace.next_block(patch.siblings.len()))
     }
 }

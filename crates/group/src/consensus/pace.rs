@@ -2,11 +2,11 @@
 //! could otherwise fill the disks in a pause.
 //!
 //! It is a token bucket: a burst at once, and then one block for each wait. There is no last block, so a
-//! liar can shut nobody out. Nor can it spend another's burst in advance, since a new reason refills the bucket.
+//! liar can shut nobody out. Nor can it spend another's blocks in advance, since a new reason earns its own.
 
 use std::collections::BTreeSet;
 
-use baton_protocol::{EditionId, Moment};
+use baton_protocol::{EditionId, Moment, RegionId};
 
 use crate::{
     member::Role,
@@ -16,8 +16,9 @@ use crate::{
 /// Why a replica wants a block without ticks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reason {
-    /// That server's own request. One that is passed on is none, or a liar could use up another's refill.
-    Rejoin(Role),
+    /// That server's own request. One that is passed on is none, or a liar could use up what another earns.
+    /// Each region counts by itself, since it asks only once it has caught up.
+    Rejoin(Role, RegionId),
     /// The next edition is due.
     Adoption,
     /// A new roster has yet to close the old one. That is in the same edition as the next adoption, so it must
@@ -29,7 +30,7 @@ pub(crate) enum Reason {
 pub(super) struct Pace {
     /// When the bucket will be full again.
     full_at: Moment,
-    /// The reasons that have refilled it, each with the chain's edition then.
+    /// The reasons that have earned their blocks, each with the chain's edition then.
     served: BTreeSet<(EditionId, Reason)>,
 }
 
@@ -38,9 +39,15 @@ fn burst(regions: usize) -> u32 {
 }
 
 impl Pace {
-    pub fn on_reason(&mut self, edition: EditionId, reason: Reason) {
+    /// A request may wait behind one of each liar's, so it earns `f` blocks more.
+    pub fn on_reason(&mut self, edition: EditionId, reason: Reason, f: usize) {
         if self.served.insert((edition, reason)) {
-            self.full_at = Moment(0);
+            self.full_at = match reason {
+                Reason::Rejoin(..) => {
+                    self.full_at - IDLE_WAIT * (IDLE_BLOCKS_FOR_A_REGION + f as u32)
+                }
+                Reason::Adoption | Reason::Closing => Moment(0),
+            };
         }
     }
 

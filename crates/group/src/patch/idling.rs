@@ -26,9 +26,11 @@ impl Patch {
     pub fn reasons_for_a_block(&self, turn: &mut Turn) -> BTreeSet<Reason> {
         let is_due = self.adoption_time().is_some_and(|due| turn.timer.wait_until(due));
         let is_new = self.running().any(|it| it.chain.region().tip().amending.adopted().is_some());
-        let askers = self.running().flat_map(|it| it.mempool.rejoins.askers());
-        askers
-            .map(Reason::Rejoin)
+        let rejoins = self.running().flat_map(|it| {
+            let region = it.chain.region().id();
+            it.mempool.rejoins.askers().map(move |asker| Reason::Rejoin(asker, region))
+        });
+        rejoins
             .chain(is_due.then_some(Reason::Adoption))
             .chain(is_new.then_some(Reason::Closing))
             .collect()

@@ -201,6 +201,34 @@ fn a_liar_that_takes_its_requests_back_gets_a_block_a_minute_and_delays_no_other
     assert_votes(&crews, 7);
 }
 
+/// The second region's request is held up, as if that region were slow to catch up.
+#[test]
+fn a_liar_cannot_spend_the_blocks_that_a_first_rejoin_needs_for_a_later_region() {
+    let (mut crews, _) = paused(Crews::new());
+    let leader = crews.replica(0, HOME).leader.0;
+    let [liar, lost] = [1, 2].map(|n| u16::from((leader + n) % 4));
+    crews.wipe(lost);
+    for n in 0..250 {
+        let rejoin = Rejoin { seat: Seat(liar as u8), nonce: Hash::of(Domain::Root, &n) };
+        for to in (0..4).filter(|it| ![liar, lost].contains(it)) {
+            crews.tell(liar, to, HOME, Message::Rejoin(rejoin));
+            crews.tell(liar, to, HOME, Message::Idle(crews.replica(to, HOME).height.next()));
+        }
+        crews.testnet.run_altering(std::time::Duration::from_millis(100), |_, to, frame| {
+            if n < 200 && matches!(to, Link::Server(_)) {
+                let mut sent = decode::<PeerFrame>(frame).unwrap();
+                let is_request = |it: &Message| matches!(it, Message::Rejoin(_));
+                sent.envelopes.retain(|it| it.region != BORDERING || !is_request(&it.message));
+                *frame = encode(&sent).into();
+            }
+        });
+        if n == 199 {
+            assert_eq!(crews.replica(lost, BORDERING).standing, Standing::Rejoining);
+        }
+    }
+    assert_votes(&crews, lost);
+}
+
 #[test]
 fn a_leader_cannot_put_off_a_change_of_seats_by_true_blocks_that_hold_nothing() {
     let (mut crews, _) = paused(Crews::new());

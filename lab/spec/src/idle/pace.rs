@@ -2,7 +2,8 @@
 //!
 //! One step is a whole height, whose rounds `idle` checks. The liar leads, and has committed any block that the
 //! honest seats accept. It asks any of them to let it rejoin, takes its requests back, and joins in every wish
-//! for a block, so one honest seat's is enough. A disk may be lost twice, and an adoption may come due.
+//! for a block, so one honest seat's is enough. A disk is lost, and its two regions ask one after the other. Then
+//! one asks for a second loss. An adoption may come due. The liar asks in one region: another would only add its bursts.
 
 use stateright::{Model, Property};
 
@@ -14,9 +15,10 @@ pub const REJOINED_LATE: &str = "a disk rejoins again, though the liar had used 
 
 /// Two for a nonce or an adoption, and the one that must follow it.
 const BURST: u8 = 3;
+const REGIONS: u8 = 2;
 const WAITS_MAX: u8 = 3;
-/// The bucket is full at first, and is refilled for the liar at each seat, for the disk and for the adoption.
-const BURSTS_MAX: u8 = 1 + 3 + 2;
+/// The bucket is full at first, and is refilled for the liar at each seat, for each region and for the adoption.
+const BURSTS_MAX: u8 = 1 + 3 + REGIONS + 1;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -28,6 +30,7 @@ pub enum Flaw {
     ChargesOnlyStandingRequests,
     RefillsForEveryRequest,
     NeverRefills,
+    RefillsOnceForAllRegions,
     TakesBlocksWithoutTheAdoption,
 }
 
@@ -69,7 +72,7 @@ pub struct State {
     /// It lasts for the height, whatever becomes of its reason.
     is_wanted: bool,
     nonce: Input,
-    losses: u8,
+    asks: u8,
     adoption: Input,
     is_amended: bool,
     blocks: u8,
@@ -82,7 +85,7 @@ pub enum Step {
     LiarAsks(usize),
     LiarTakesBack(usize),
     Want(usize),
-    LoseDisk,
+    DiskAsks,
     Amend,
     Wait,
     Commit { has_nonce: bool, adopts: bool },
@@ -140,7 +143,7 @@ impl Model for Pace {
         for step in [Step::LiarAsks, Step::LiarTakesBack, Step::Want] {
             steps.extend((0..3).map(step));
         }
-        steps.extend([Step::LoseDisk, Step::Amend, Step::Wait]);
+        steps.extend([Step::DiskAsks, Step::Amend, Step::Wait]);
         steps.extend((0..4).map(|it| Step::Commit { has_nonce: it & 1 != 0, adopts: it & 2 != 0 }));
     }
 
@@ -158,11 +161,12 @@ impl Model for Pace {
             Step::Want(seat) if state.has_reason(seat) && state.seats[seat].spent < BURST => {
                 next.is_wanted = true;
             }
-            Step::LoseDisk if state.nonce == Input::None && state.losses < 2 => {
-                (next.nonce, next.losses) = (Input::Due(0), state.losses + 1);
-                match state.losses {
-                    0 => self.refill(&mut next.seats),
-                    _ => next.was_lost_with_none_left = state.is_spent(),
+            Step::DiskAsks if state.nonce == Input::None && state.asks <= REGIONS => {
+                (next.nonce, next.asks) = (Input::Due(0), state.asks + 1);
+                match state.asks {
+                    REGIONS => next.was_lost_with_none_left = state.is_spent(),
+                    1.. if self.has(Flaw::RefillsOnceForAllRegions) => {}
+                    _ => self.refill(&mut next.seats),
                 }
             }
             Step::Amend if !state.is_amended => {
@@ -190,7 +194,7 @@ impl Model for Pace {
                 [state.nonce, state.adoption].iter().all(|it| !matches!(it, Input::Due(2..)))
             }),
             Property::<Self>::always(PROMPT, |_, state| {
-                let is_first = state.nonce != Input::None && state.losses == 1;
+                let is_first = state.nonce != Input::None && state.asks <= REGIONS;
                 !(is_first || state.adoption != Input::None)
                     || state.seats.iter().all(|it| it.spent < BURST)
             }),

@@ -43,6 +43,7 @@ fn each_rule_of_the_pace_of_blocks_without_ticks_is_needed() {
         (pace::Flaw::ChargesOnlyStandingRequests, pace::BOUNDED),
         (pace::Flaw::RefillsForEveryRequest, pace::BOUNDED),
         (pace::Flaw::NeverRefills, pace::PROMPT),
+        (pace::Flaw::RefillsOnceForAllRegions, pace::PROMPT),
         (pace::Flaw::TakesBlocksWithoutTheAdoption, pace::FAIR),
     ] {
         search::counter_example(Pace { flaw: Some(flaw) }, broken);
