@@ -32,6 +32,14 @@ pub(crate) struct Introduction {
     bytes: BTreeMap<ServerId, usize>,
 }
 
+/// About the memory that it takes. A clause may be one byte on the wire, and is many here.
+fn held_bytes(response: &Response) -> usize {
+    let petitions = if let Response::Petitions(it) = response { &it[..] } else { &[] };
+    let acts = petitions.iter().flat_map(|it| it.iter());
+    let clauses = acts.map(|it| size_of_val(&it.amendment.clauses[..])).sum::<usize>();
+    size_of::<Response>() + encoded_len(response) + clauses
+}
+
 impl Introduction {
     /// Returns the response if it may be acted on at once.
     pub fn screen(&mut self, now: Now, server: ServerId, response: Response) -> Option<Response> {
@@ -42,7 +50,7 @@ impl Introduction {
             return Some(response);
         }
         let bytes = self.bytes.entry(server).or_default();
-        *bytes = bytes.saturating_add(size_of::<Response>() + encoded_len(&response));
+        *bytes = bytes.saturating_add(held_bytes(&response));
         if *bytes <= HELD_BYTES_MAX {
             self.held.push((server, response));
         }
@@ -109,5 +117,22 @@ mod tests {
         }
         assert!(introduction.held.len() * size_of::<Response>() <= HELD_BYTES_MAX);
         assert_eq!(introduction.held.last().map(|(server, _)| *server), Some(honest));
+    }
+
+    #[test]
+    fn a_petition_is_counted_by_the_memory_that_its_clauses_take() {
+        let (mut introduction, clauses) = (Introduction::default(), vec![Clause::Crews; 10_000]);
+        let bytes = size_of_val(&clauses[..]);
+        let amendment = Amendment { amends: EditionId::FIRST, follows: Hash([0; 32]), clauses };
+        let act = Act { amendment: Hashed::new(amendment), seals: vec![], closings: vec![] };
+        let response = Response::Petitions(vec![vec![act].into()]);
+        for _ in 0..100 {
+            introduction.screen(
+                Now { steady: Moment(0), unix_us: 0 },
+                ServerId(0),
+                response.clone(),
+            );
+        }
+        assert!((1..=HELD_BYTES_MAX / bytes).contains(&introduction.held.len()));
     }
 }

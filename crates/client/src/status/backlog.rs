@@ -67,9 +67,44 @@ impl Backlog {
             self.set_arrears(now.steady, ARREARS_MAX);
         }
         silent.retain(|it| {
-            (waiting.contains(it) && sending.contains(it))
-                || self.behind_since.is_some_and(|since| is_heard(*it, since - BEHIND_DOUBT))
+            self.behind_since.is_some_and(|since| is_heard(*it, since - BEHIND_DOUBT))
         });
         silent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::{ClientId, Outlet, Response, encode, testing::Fixture};
+
+    use super::*;
+    use crate::{Options, Session};
+
+    struct Nowhere;
+
+    impl Outlet for Nowhere {
+        fn send(&mut self, _: Link, _: &[u8]) {}
+
+        fn backlog(&self, _: Link) -> usize {
+            0
+        }
+    }
+
+    #[test]
+    fn unread_frames_excuse_their_senders_only_if_they_are_more_than_f() {
+        let world = Fixture::grid(1, 1, 1).world;
+        let now = Now { steady: Moment(60_000_000), unix_us: 0 };
+        let silent = [0, 1].map(ServerId);
+        for (senders, excused) in [(&silent[..1], &[][..]), (&silent, &silent)] {
+            let mut session = Session::new(world.clone(), &[], Options::new(ClientId(1))).unwrap();
+            for server in senders {
+                let link = Link::Server(*server);
+                let frame = || LinkEvent::Frame(link, encode(&Response::Drafts(Vec::new())).into());
+                session.handle(now, LinkEvent::Up(link), &mut Nowhere);
+                session.handle(now, frame(), &mut Nowhere);
+                session.unread.insert(world.edition().agency_of(*server), [frame()].into());
+            }
+            assert_eq!(session.behind_with(now, &silent.map(|it| (it, None))), excused);
+        }
     }
 }

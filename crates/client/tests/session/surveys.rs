@@ -50,9 +50,9 @@ fn servers_whose_frames_are_still_coming_are_not_silent_and_their_late_answers_a
 
     // A link that is lost while we are behind may be our own fault, but not for long.
     bench.set(ALL[0], Conduct::Down);
-    for (wait_ms, is_excused) in [(0, true), (11_000, false)] {
+    for (wait_ms, excused) in [(0, slow), (11_000, &[])] {
         bench.run_ms(wait_ms);
-        assert_eq!(bench.survey(SECOND, &[]).1.contains(&ALL[0]), is_excused);
+        assert_eq!(bench.survey(SECOND, &[]).1, excused);
     }
 }
 
