@@ -8,7 +8,7 @@ In both, a decision that all share rested on something that one server had said.
 A certified tick that is not yet due shows a missed change, or a group whose clocks are fast. Only the group's own servers can tell which. So each signs the last tick that it had
 played or voted for when a new entry put that tick off. The word of f+1 servers of one group is a proof, as with sightings, and the two now share their code (`Testimony`, `Witnesses`).
 
-A tick that was certified by the old schedule has f+1 honest voters, so the liars cannot withhold the proof. An honest word rises only when a signed change is heard, so no leap feeds on itself.
+A tick that was certified by the old schedule has f+1 honest voters, so the liars cannot withhold the proof. They are of the roster that certified it, which therefore counts [for that tick](bugs/M3761-a-leavers-word-did-not-level-its-group.md). An honest word rises only when a signed change is heard, so no leap feeds on itself.
 
 | option | why not |
 | --- | --- |

@@ -85,7 +85,7 @@ impl Docket {
     pub fn urgency(&self, chamber: &Chamber) -> Option<Duration> {
         let (entry, unix_us) = (chamber.entry, chamber.unix_us);
         let is_interrupted = entry.interrupted_at(chamber.world).is_some();
-        let (overrun, _) = chamber.overruns.proof(chamber.world);
+        let (overrun, _) = chamber.overruns.proof_for(chamber.world, chamber.frontier);
         let counts = |tick: &_| entry.allows(*tick, overrun, unix_us);
         let frontier = chamber.frontier;
         let furthest = frontier.map(|it| it.tick()).filter(counts);

@@ -153,7 +153,7 @@ impl ClockEntry {
         let sitting = world.edition_named(self.next_edition).expect("this entry has been checked");
         next.annex.convictions = self.annex.convictions.next(world, sitting, &agenda.charges);
         let frontier = agenda.frontier.as_ref().map(Frontier::tick);
-        let (overrun, _) = agenda.overruns.proof(world);
+        let (overrun, _) = agenda.overruns.proof_for(world, agenda.frontier.as_ref());
         if let Some(tick) = frontier.filter(|tick| self.allows(*tick, overrun, time_us)) {
             if self.is_behind(tick, time_us) {
                 next.schedule = self.schedule.levelled(tick, time_us);

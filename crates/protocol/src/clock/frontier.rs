@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Commit, Hashed, Header, ProofError, RegionId, Tick, Verifier, VoteKind};
+use crate::{
+    Certificate, Commit, Hashed, Header, ProofError, RegionId, RosterAge, ServerId, Tick, Verifier,
+    VoteKind, World,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Frontier {
@@ -21,11 +24,21 @@ impl Frontier {
 
     /// Its region, and that tick.
     pub fn played(&self) -> (RegionId, Tick) {
-        let header = match self {
+        (self.header().region, self.header().last_tick)
+    }
+
+    fn header(&self) -> &Header {
+        match self {
             Self::Committed(commit) => &commit.header,
             Self::Locked(header, _) => header,
-        };
-        (header.region, header.last_tick)
+        }
+    }
+
+    /// The servers that certified it, if the region's seats have changed once since.
+    pub fn former_roster<'a>(&self, world: &'a World) -> Option<&'a [ServerId]> {
+        let (newest, header) = (world.edition(), self.header());
+        let age = newest.roster_age(header.region, header.edition);
+        (age == RosterAge::Changed).then(|| newest.former_group(header.region))
     }
 
     pub fn verify(&self, verifier: &mut Verifier) -> Result<(), ProofError> {

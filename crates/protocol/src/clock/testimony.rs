@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Hash, Party, SecretKey, ServerId, Signature, Tick, World};
+use crate::{Domain, Frontier, Hash, Party, SecretKey, ServerId, Signature, Tick, World};
 
 /// Servers' signed words, each of which vouches for its own figure and for every lower one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,6 +38,12 @@ impl<T: Attested> Testimony<T> {
 
     /// The highest figure for which f+1 servers of one group vouch, or 0, and their word.
     pub fn proof(&self, world: &World) -> (T, Self) {
+        self.proof_for(world, None)
+    }
+
+    /// The same, where the roster that certified this frontier counts as a group too. It has the tick's voters,
+    /// and those who replace them have overrun nothing. It counts for no other tick, since its keys may leak.
+    pub fn proof_for(&self, world: &World, frontier: Option<&Frontier>) -> (T, Self) {
         let of_group = |group: &[ServerId]| {
             let mut seen =
                 Vec::from_iter(group.iter().filter_map(|it| Some((*it, *self.0.get(it)?))));
@@ -45,7 +51,8 @@ impl<T: Attested> Testimony<T> {
             let highest = seen.split_off(seen.len().checked_sub(world.f() + 1)?);
             Some((highest[0].1.0, Self(highest.into_iter().collect())))
         };
-        let groups = world.edition().groups().take_while(|_| !self.0.is_empty());
+        let former = frontier.and_then(|it| it.former_roster(world));
+        let groups = world.edition().groups().chain(former).take_while(|_| !self.0.is_empty());
         groups.filter_map(of_group).max_by_key(|(figure, _)| *figure).unwrap_or_default()
     }
 

@@ -1,6 +1,6 @@
 //! Collects servers' signed words of one kind, until f+1 of a group make a proof.
 
-use baton_protocol::{Attested, ServerId, Testimony, World};
+use baton_protocol::{Attested, Frontier, ServerId, Testimony, World};
 
 #[derive(Default)]
 pub(crate) struct Witnesses<T> {
@@ -25,11 +25,17 @@ impl<T: Attested> Witnesses<T> {
         words
     }
 
+    /// The figure that would be proven if we held this frontier.
+    pub fn proven_for(&self, world: &World, frontier: &Frontier) -> T {
+        let with_roster = |_| self.heard.proof_for(world, Some(frontier)).0;
+        frontier.former_roster(world).map_or(self.proven.0, with_roster)
+    }
+
     /// Takes news that has been checked. Returns whether a higher figure is proven now.
-    pub fn add(&mut self, world: &World, news: Testimony<T>) -> bool {
+    pub fn add(&mut self, world: &World, frontier: Option<&Frontier>, news: Testimony<T>) -> bool {
         let before = self.proven.0;
         self.heard.0.extend(news.0);
-        self.proven = self.heard.proof(world);
+        self.proven = self.heard.proof_for(world, frontier);
         self.proven.0 > before
     }
 }

@@ -268,6 +268,82 @@ fn a_liar_cannot_keep_its_group_from_being_levelled() {
     crews.assert_level();
 }
 
+/// Servers 4, 5 and 6 play through a pause and a resume while 4 is being replaced, and then 6 dies.
+/// Returns the tick that they have got to.
+fn overrun_while_a_witness_is_replaced() -> (Crews, Tick) {
+    let mut crews = Crews::new();
+    crews.reseat(0);
+    crews.run_ms(2_000);
+    crews.switch_off(7);
+    assert!(crews.node(5).world().edition().is_retired(ServerId(4)));
+    for (change, ms) in [(Pause, 90_000), (Resume(None), 1_000)] {
+        crews.change(change);
+        crews.run_split(ms, 4..8);
+    }
+    crews.switch_off(6);
+    let ahead = crews.replica(5, ABROAD).tick;
+    assert!(ahead > crews.replica(0, HOME).tick.plus(400));
+    (crews, ahead)
+}
+
+#[test]
+fn a_group_is_levelled_on_the_word_of_a_server_that_is_being_replaced() {
+    let (mut crews, ahead) = overrun_while_a_witness_is_replaced();
+    crews.run_ms(3_000);
+    [7, SPARE].into_iter().for_each(|it| crews.switch_on(it));
+    crews.run_ms(5_000);
+    assert!(crews.replica(0, HOME).tick > ahead && crews.replica(5, ABROAD).tick > ahead);
+}
+
+/// The east learns of the resume, but the council does not hear it. If the change became whole meanwhile, the
+/// leaver's word would be lost.
+#[test]
+fn a_group_is_levelled_though_the_council_hears_it_long_after_the_successor_has_started() {
+    let (mut crews, ahead) = overrun_while_a_witness_is_replaced();
+    let passes = |from, to, it: &Message| from < 4 || to >= 4 || !matches!(it, Message::Clock(_));
+    crews.run_screening(1_000, passes);
+    [7, SPARE].into_iter().for_each(|it| crews.switch_on(it));
+    crews.run_screening(40_000, passes);
+    crews.run_ms(5_000);
+    assert!(crews.replica(0, HOME).tick > ahead);
+}
+
+/// Server 4 has been replaced, and the liar has its key. The second word is that, or its successor's.
+#[test]
+fn the_word_of_a_closed_roster_does_not_make_the_clock_leap() {
+    let cases = [(4, HOME), (4, ABROAD), (SPARE, HOME)];
+    for ((second, region), is_agenda) in cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut crews = Crews::new();
+        crews.switch_on(SPARE);
+        crews.reseat(0);
+        crews.run_ms(10_000);
+        crews.change(Speed(baton_protocol::Speed::REAL));
+        crews.run_ms(1_000);
+        let (last, last_tick, fixture) = (crews.entry(0).clone(), Tick(1_000), &crews.fixture);
+        let signed = |it: u16| {
+            let key = &fixture.server_keys[usize::from(it)];
+            Overruns::signed(&fixture.world, ServerId(it), key, last_tick).0
+        };
+        let overruns = Testimony([second, 5].into_iter().flat_map(signed).collect());
+        let header = Header { region, last_tick, ..Header::default() };
+        let frontier = Some(Frontier::Committed(fixture.certify(header).into()));
+        if is_agenda {
+            let (time_us, next_edition) = (crews.unix_us(), last.next_edition);
+            crews.switch_off(proposer(&last, Round(0)));
+            let agenda = Agenda { time_us, next_edition, frontier, overruns, ..Agenda::default() };
+            propose(&mut crews, (&last, Round(0)), agenda);
+        } else {
+            let news = ClockNews { frontier, overruns, ..Default::default() };
+            (0..4).for_each(|seat| crews.tell(5, seat, HOME, Message::Clock(news.clone())));
+        }
+        crews.run_ms(12_000);
+        assert!(crews.entry(5).height > last.height);
+        let has_leapt = crews.entry(5).schedule != last.schedule;
+        assert_eq!(has_leapt, second == SPARE, "{second}, {region:?}, {is_agenda}");
+    }
+}
+
 /// The clocks are those of a quorum of the council, of all its seats, or of every server. The shorter
 /// step goes back into the pause. The east may have missed the changes, and have been levelled.
 #[test]

@@ -51,7 +51,7 @@ impl Control {
         control.learn_from_entry(&mut services.verifier);
         let Services { world, store, verifier, .. } = services;
         store.amendments.closings()?.iter().for_each(|closing| _ = verifier.commit(closing));
-        control.clock.movement.add(world, store.clock.sightings().clone());
+        control.clock.movement.add(world, None, store.clock.sightings().clone());
         control.vouch_for_overrun(services);
         control.review_convictions(services);
         control.members.choose_contacts(services, &mut control.clock);
@@ -224,13 +224,12 @@ impl Control {
         let overruns = self.clock.overruns.news_in(news.overruns, Tick::NEVER);
         if !overruns.0.is_empty() {
             services.verifier.testimony(&overruns)?;
-            if self.clock.overruns.add(&services.world, overruns) {
-                self.clock.gossip.hurry();
+            if self.clock.add_overruns(overruns) {
                 self.review_clock(now, services, crews);
             }
         }
         let unix_us = self.unix_us(now, crews);
-        if let Some(frontier) = news.frontier.filter(|it| self.clock.wants(it.tick(), unix_us)) {
+        if let Some(frontier) = news.frontier.filter(|it| self.clock.wants(it, unix_us)) {
             frontier.verify(&mut services.verifier)?;
             self.clock.move_frontier(frontier);
             self.review_clock(now, services, crews);
@@ -252,7 +251,7 @@ impl Control {
     }
 
     fn add_sightings(&mut self, services: &mut Services, news: Sightings) {
-        if self.clock.movement.add(&services.world, news) {
+        if self.clock.movement.add(&services.world, None, news) {
             services
                 .store
                 .clock
@@ -289,7 +288,7 @@ impl Control {
         if tick > Tick(0) {
             let own = Overruns::signed(world, *me, signer.key(), tick);
             self.clock.overruns.own = (tick, own.clone());
-            self.clock.overruns.add(world, own);
+            self.clock.add_overruns(own);
         }
     }
 
@@ -312,7 +311,7 @@ impl Control {
         for crew in crews.iter() {
             let frontiers = crew.frontiers_beyond(self.clock.furthest());
             let clock = &self.clock;
-            let counts = |it: &Frontier| clock.wants(it.tick(), unix_us);
+            let counts = |it: &Frontier| clock.wants(it, unix_us);
             if let Some(frontier) = frontiers.filter(counts).max_by_key(Frontier::tick) {
                 self.clock.move_frontier(frontier);
             }
