@@ -39,11 +39,12 @@ pub fn review<'a>(world: &World, draft: &'a Draft) -> Result<Vec<Reviewed<'a>>> 
         if amendment.taker(world).is_none() {
             amendment.check_stands(&drafted, &before, f)?;
         }
-        check_replacements_stand(&drafted, amendment.upon(&drafted).seats(), f)?;
-        (drafted, edition) = (drafted.after(amendment, f)?, before.after(amendment, f)?);
+        edition = before.after(amendment, f)?;
         let (retires, amendment) = (amendment.retires(&before, f)?, &amendment.upon(&before));
         let after = edition.as_promised(f, |it| step.amendment.seats().any(|(.., to)| to == it));
         check_none_returns(&before, &after)?;
+        check_replacements_stand(&drafted, amendment.upon(&drafted).seats(), f)?;
+        drafted = drafted.after(amendment, f)?;
         // An expulsion has promised its seats anew where that is needed.
         let is_members = |&(region, seat, _): &(RegionId, Seat, ServerId)| {
             before.server_at(region, seat).is_some_and(|it| after.is_member(after.agency_of(it)))
