@@ -13,4 +13,4 @@
 
 Logging each `News::Failed` in the simulator's client would tell them apart.
 
-**Tests.** `a_closing_snapshot_comes_beside_a_silent_server` is expected to fail.
+**Tests.** `a_closing_snapshot_comes_beside_a_silent_server` was expected to fail. Format 12 gave its seed other luck, and none of its 50 takes shows this now, so it must pass. That is no fix, and a seed that shows it has yet to be found.

@@ -12,4 +12,4 @@ The judge sends the batch again after a late pause, but only if a row was refuse
 
 **Not fixed.** The judge should also send the batch again if it ends as `unknown` while the schedule is being changed.
 
-**Tests.** `a_late_pause_does_not_fail_the_closing_reports` is expected to fail.
+**Tests.** `a_late_pause_does_not_fail_the_closing_reports` was expected to fail. Format 12 gave its seed other luck, and none of its 50 takes shows this now, so it must pass. That is no fix, and a seed that shows it has yet to be found.

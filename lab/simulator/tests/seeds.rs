@@ -593,15 +593,13 @@ fn a_leader_does_not_hand_a_calm_region_over_beside_a_liar() {
 }
 
 #[test]
-#[should_panic(expected = "known issue L2301")]
 fn a_closing_snapshot_comes_beside_a_silent_server() {
-    rule_out("known issue L2301", &[2_750_971_013_937], "has not come");
+    rule_out("L2301", &[2_750_971_013_937], "has not come");
 }
 
 #[test]
-#[should_panic(expected = "known issue L2302")]
 fn a_late_pause_does_not_fail_the_closing_reports() {
-    rule_out("known issue L2302", &[1_000_000_010_971_012_115], "among these failures");
+    rule_out("L2302", &[1_000_000_010_971_012_115], "among these failures");
 }
 
 #[test]

@@ -13,18 +13,25 @@ const PATIENCE_TICKS: u32 = 100;
 
 /// Four regions. Servers 0 to 3 run the first `old_regions`, and servers 4 to 7 run the rest.
 pub fn two_groups(old_regions: usize, entities: Vec<Entity>) -> Fixture {
-    let keys = || (4..8).map(|seed| SecretKey::from_seed([seed; 32]));
     let mut fixture = row(4, entities, |charter| {
-        for (key, n) in keys().zip(0..) {
-            let address = format!("127.0.0.1:{}", 7_404 + n);
-            charter.servers.push(Server { agency: AgencyId(n), key: key.public(), address });
-        }
+        add_a_group(charter);
         for region in &mut charter.regions[old_regions..] {
             region.servers = (4..8).map(ServerId).collect();
         }
     });
-    fixture.server_keys.extend(keys());
+    fixture.server_keys.extend(more_keys());
     fixture
+}
+
+fn more_keys() -> impl Iterator<Item = SecretKey> {
+    (4..8).map(|seed| SecretKey::from_seed([seed; 32]))
+}
+
+fn add_a_group(charter: &mut Charter) {
+    for (key, n) in more_keys().zip(0..) {
+        let address = format!("127.0.0.1:{}", 7_404 + n);
+        charter.servers.push(Server { agency: AgencyId(n), key: key.public(), address });
+    }
 }
 
 /// The truck has driven from the west into the first region of the second group.
@@ -167,4 +174,26 @@ fn a_search_does_not_wait_for_a_silent_server_because_another_is_still_shunned()
     };
     let [usual, after_a_lie] = [false, true].map(ticks);
     assert!(after_a_lie < usual + 10, "{after_a_lie} ticks, and not {usual}");
+}
+
+/// The client has read the west's release, and no block of the middle, whose servers then go down.
+#[test]
+#[should_panic(expected = "known issue G3312")]
+fn an_entity_is_commanded_though_a_region_that_it_has_passed_through_has_halted() {
+    let mut fixture = row(3, vec![vehicle(50, 50, Plan::Goto(at(250)))], |charter| {
+        add_a_group(charter);
+        charter.regions[MIDDLE.index()].servers = (4..8).map(ServerId).collect();
+    });
+    fixture.server_keys.extend(more_keys());
+    let mut bench = Bench::new(fixture);
+    bench.send(set(TRUCK));
+    bench.finish();
+    bench.run_ticks(100);
+    let east = bench.groups[EAST.index()].region.locate(TRUCK);
+    assert_eq!(east, Some(Presence::Live { hops: 2 }));
+    bench.group(MIDDLE).is_stalled = true;
+    (4..8).for_each(|server| bench.set(ServerId(server), Conduct::Down));
+    let id = bench.send(set(TRUCK)).id;
+    bench.run_ticks(2 * u64::from(PATIENCE_TICKS));
+    assert!(bench.answers().any(|it| it.id == id), "known issue G3312: it has no answer");
 }

@@ -32,17 +32,20 @@ impl Servers {
 
     /// Two worlds of two regions, each with the bytes that a disk may hold besides. A disk keeps the ticks since
     /// the council's last entry. In the first world those are no more than it keeps anyway. The second has
-    /// the default lease, and may hold as much more as it does when nothing halts.
+    /// the default lease, and may hold half as much more as it does when nothing halts, since one region does.
     fn with_each_lease() -> [(Self, usize); 2] {
         let most_when_calm = |mut servers: Self| {
             let second = |_| {
                 servers.run(SECOND, |_, _| true);
                 servers.disks.iter().map(|disk| disk.bytes()).max().unwrap()
             };
-            (0..33).map(second).max().unwrap()
+            let sizes = Vec::from_iter((0..36).map(second));
+            let [early, late] = [&sizes[..24], &sizes[24..]].map(|it| *it.iter().max().unwrap());
+            assert!(late < early + early / 10, "a calm disk does not level off: {sizes:?}");
+            early.max(late)
         };
         let short = || Self::with_lease(2, 6);
-        [(short(), 0), (Self::new(2), most_when_calm(Self::new(2)) - most_when_calm(short()))]
+        [(short(), 0), (Self::new(2), (most_when_calm(Self::new(2)) - most_when_calm(short())) / 2)]
     }
 
     fn lose_power(&mut self) {
