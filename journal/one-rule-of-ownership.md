@@ -28,6 +28,7 @@ None was timed.
 ## Promises that changed
 
 - "An entity that may have moved into a stale region is not listed as `gone`" no longer holds for a watch of over 512 regions. Lists cannot tell that from a retirement, and keeping both showed retired engines as available.
+  The same goes for "One that crosses a border inside the area is never `gone`".
 - "Give `resume` the last `cursor`, or a tick with `world`." A plain tick now brings `reset`, since it does not say that its update was whole.
 - "One who is crossing into a region that the grid lacks counts at the border." From certified squares that is now in `uncertain` ([G2021](bugs/G2021-squares-beside-a-loading-region.md)).
 
@@ -47,3 +48,6 @@ Seed 149 found a mistake in the first draft, which let an exit spare the fetchin
 | `an_open_release_does_not_bring_back_one_that_has_arrived_and_been_retired`, by remembered hops | Such a release names its judge until that is read. The seeded test covers the rest. |
 | Cursor-on-Target of a sound region names none while another is dead | It names the dead one, which keeps shapes, and still not the sound one. |
 | two tests that resumed by a plain tick | They resume by a cursor. |
+
+A second reader found three of these weaker than the old. So the open release is again followed until it is `gone` and stays so, a judge's live copies must have their true owners,
+and Cursor-on-Target must not name a dead region that keeps no shapes. The wide watchers must also meet some `gone`, and a resumed watch must not be reset.

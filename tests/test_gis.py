@@ -188,3 +188,25 @@ def test_cursor_on_target_over_http_names_the_regions_that_it_cannot_reach(make_
     # Region 1 keeps some agencies' shapes, which may lie anywhere.
     eventually(lambda: stale("region=0") == "1", "region 0 to be live")
     eventually(lambda: stale("") == "1", "region 1 to be named")
+
+
+def test_cursor_on_target_does_not_name_a_dead_region_that_it_has_no_need_of(make_world):
+    world = make_world("--grid", "9x1", "--servers", 8)
+    gateway = world.gateway("--timeout", 2)
+    groups = [
+        {it["server"] for it in each["group"]} for each in gateway.json("/v1/world")["regions"]
+    ]
+    # Of nine regions, the last keeps no shapes.
+    sound = next(region for region, group in enumerate(groups) if not group & groups[8])
+    for server in groups[8]:
+        world.servers[server].kill()
+
+    def stale(query):
+        with contextlib.suppress(HTTPError), gateway.open(f"/v1/cot?{query}") as document:
+            return set(
+                map(int, re.findall(r"\d+", ElementTree.parse(document).getroot().get("stale", "")))
+            )
+
+    eventually(lambda: 8 in (stale("") or ()), "region 8 to be named")
+    eventually(lambda: stale(f"region={sound}") is not None, "an answer")
+    assert 8 not in stale(f"region={sound}")

@@ -5,7 +5,10 @@ import time
 from datetime import datetime
 from xml.etree import ElementTree
 
+import pytest
+
 from conftest import PATIENCE_S, eventually
+from known import demand, known
 from test_density import busy_world
 
 
@@ -114,3 +117,47 @@ def test_one_at_the_border_of_a_stale_region_is_stale(make_world):
 
     eventually(crossing, "the feature to be stale")
     eventually(has_expired, "the marker to be greyed out")
+
+
+def at_the_border_of_a_dead_region(make_world):
+    """A world with a truck that is crossing into region 1, whose servers are dead."""
+    world = make_world("--grid", "2x1", "--servers", 8)
+    gateway = world.gateway("--timeout", 5)
+    gateway.spawn("fire", 500, 500)
+    for server in servers_of(world, gateway, 1):
+        server.kill()
+    gateway.spawn("vehicle", 999, 500, speed_mps=20, plan={"goto": {"x_m": 1100, "y_m": 500}})
+    eventually(lambda: gateway.json("/v1/entities.geojson?region=0")["stale"], "a crossing")
+    return world
+
+
+def test_a_marker_that_enters_a_region_which_never_loaded_is_greyed_out(make_world):
+    gateway = at_the_border_of_a_dead_region(make_world).gateway("--timeout", 5)
+
+    def has_expired():
+        with gateway.open("/v1/cot?region=0&kind=vehicle") as text:
+            (marker,) = ElementTree.parse(text).getroot()
+        return datetime.fromisoformat(marker.get("stale")).timestamp() < time.time()
+
+    eventually(has_expired, "the marker to be greyed out")
+
+
+@pytest.mark.parametrize("route", ["watch", "entities.geojson"])
+def test_a_first_read_does_not_wait_for_a_dead_neighbour_to_load(make_world, route):
+    gateway = at_the_border_of_a_dead_region(make_world).gateway("--timeout", 10 * PATIENCE_S)
+    with gateway.open(f"/v1/{route}?region=0") as answer:
+        # A silent watch sends spaces, so the socket's timeout is no deadline.
+        eventually(lambda: answer.read(1) == b"{", "the answer to begin")
+        first = json.loads(b"{" + (answer.readline() if route == "watch" else answer.read()))
+    assert [it["region"] for it in first["stale"]] == [1]
+
+
+@known("G3822")
+def test_a_wide_watch_has_the_entities_before_the_start(make_world, tmp_path):
+    (table := tmp_path / "aircraft.csv").write_text("x_m,y_m,kind\n50,50,aircraft\n")
+    world = make_world(
+        "--grid", "24x23", "--size", "2400x2300", "--load", f"agency-0={table}", waits=True
+    )
+    with world.gateway().open("/v1/watch?kind=aircraft") as watch:
+        first = json.loads(watch.readline())
+    demand(len(first["entities"]) == 1, f"{len(first['stale'])} regions are stale")

@@ -27,7 +27,7 @@ class Update:
     """All that is watched, each once. It is the watch's own table, so copy it to keep it."""
     changed: list[Entity]
     gone: list[int]
-    """Retired, or out of the area."""
+    """Retired, or out of the area. In a watch of over 512 regions, it may be in a stale one."""
     stale: dict[int, int | None]
     """Regions that are behind, with the last tick known of each. Their entities are as then."""
     reset: bool

@@ -70,6 +70,28 @@ pub struct Patience<'a> {
     pub load_time: Duration,
 }
 
+impl Mirror {
+    /// How long a reader waits for these judges to load. A sound one may be large, and gets the whole `timeout`. But if
+    /// one does not answer a roll call, the reader must call that stale anyway.
+    pub async fn load_time_of<F: Future<Output = Result<Present, Error>>>(
+        &self,
+        mut judges: Vec<RegionId>,
+        timeout: Duration,
+        roll_call: impl FnOnce(&[RegionId]) -> F,
+    ) -> Duration {
+        if !judges.is_empty() {
+            let feeds = self.followed().into_iter();
+            let done = feeds.filter(|it| it.tick().is_some() || it.began().elapsed() >= timeout);
+            let done = BTreeSet::from_iter(done.map(|feed| feed.region()));
+            judges.retain(|it| !done.contains(it));
+        }
+        match judges.is_empty() || roll_call(&judges).await.is_ok_and(|it| it.unheard.is_empty()) {
+            true => timeout,
+            false => PATIENCE,
+        }
+    }
+}
+
 /// By source, the newest release whose verdict is needed.
 type Awaited = BTreeMap<RegionId, u64>;
 

@@ -35,7 +35,7 @@ pub const STRIDE_TICKS: u32 = 10;
 const RECENT_TICKS: u32 = 400;
 /// A table with more entities is brought up to date on a thread apart.
 const LIGHT_ENTITIES_MAX: usize = 20_000;
-/// How long a watch waits for a judge to load, before it goes on and calls that stale.
+/// How long a running watch waits for a judge to load, before it goes on and calls that stale.
 const JUDGE_LOAD: Duration = Duration::from_secs(2);
 /// A judge is followed for so long after something last crossed into it.
 const JUDGE_TICKS: u32 = 1_200;
@@ -188,7 +188,14 @@ impl<'a> Run<'a> {
         }
         let new = &self.present[known..];
         self.feeds.extend_from_slice(new);
-        let load_time = if tick == self.first { all.timeout } else { JUDGE_LOAD };
+        let load_time = match tick == self.first {
+            true => {
+                let roll_call = |judges: &[RegionId]| self.time.clock.present(judges, all.timeout);
+                let judges = new.iter().map(|feed| feed.region()).collect();
+                all.mirror.load_time_of(judges, all.timeout, roll_call).await
+            }
+            false => JUDGE_LOAD,
+        };
         join_all(new.iter().map(|it| timeout_at(it.began() + load_time, it.catch_up(tick)))).await;
         let is_whole = new.is_empty();
         for (judge, _) in self.judges.extract_if(.., |_, at| tick.since(*at) > JUDGE_TICKS) {

@@ -165,6 +165,7 @@ impl Source for Outside {
 pub struct Tried {
     pub exact: u32,
     pub stale: u32,
+    pub gone: u32,
     resets: u32,
     resumes: u32,
 }
@@ -201,6 +202,7 @@ async fn watcher(
                 let is_named = update.stale.iter().any(|it| it.region == u32::from(owner.0));
                 assert!(is_wide && is_named, "{at}: nobody leaves the world");
                 table.remove(&id);
+                tried.gone += 1;
             }
             let owner = |it: &api::Entity| (EntityId(it.id), (RegionId(it.region as u16), it.hops));
             table.extend(update.entities.iter().map(owner));

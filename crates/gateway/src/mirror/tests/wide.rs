@@ -22,6 +22,7 @@ fn wide_watchers_have_the_true_owners_whenever_nothing_is_stale_and_lack_only_th
         all.extend(in_made_up_time(simulate(seed, Kind::Aircraft, each)));
     }
     assert!(all.iter().any(|it| it.exact > 10) && all.iter().any(|it| it.stale > 3));
+    assert!(all.iter().any(|it| it.gone > 0), "none was lost in a stale region");
 }
 
 /// Real lists, from which every live copy is taken, as if each had been retired in the tick of its arrival.
@@ -66,7 +67,11 @@ fn one_that_is_retired_as_it_arrives_is_gone_at_once_and_one_that_is_refused_is_
         assert_eq!(picture.stale(&filter), [], "at tick {tick}");
         let mut news = WideTable::new(filter.clone(), 20).news(&picture);
         // A judge's view has the live copies that its lists were made to lack.
-        news.put.retain(|it| it.crossing_to.is_some());
+        let live = Vec::from_iter(news.put.extract_if(.., |it| it.crossing_to.is_none()));
+        for (id, owner) in owners(&live) {
+            assert_eq!(owner, history.owners[at + 1][&id], "at tick {tick}");
+            assert!(judges.contains(&owner.0), "at tick {tick}");
+        }
         assert_eq!(owners(&news.put), truth, "at tick {tick}");
         kept += truth.len();
     }
@@ -148,6 +153,52 @@ fn an_open_release_of_one_that_has_arrived_and_been_retired_wants_its_judge() {
     row.at(8, None, &[(0, 0, RELEASED)]);
     assert_eq!(row.picture(Tick(8)).judges_wanted(&filter), [RegionId(1)]);
     assert_eq!(row.picture(Tick(8)).stale(&filter), [api::Stale { region: 1, tick: Some(8) }]);
+}
+
+/// Real blocks bring the judge's verdict. The lists and the later blocks are those of a retirement on arrival.
+#[test]
+fn an_open_release_does_not_bring_back_one_that_has_arrived_and_been_retired() {
+    let crowd = crowd_of_kind(Kind::Aircraft, EACH, Quotas::LIFTED.motion_bytes_per_s);
+    let history = play_in(crowd, &mut Dice::seed_from_u64(0));
+    let (world, filter) = (&history.fixture.world, Filter::all(&history.fixture.world));
+    // The first release that is still open at its source when it has arrived.
+    let arrival = |(at, source): (usize, RegionId)| {
+        let classes = history.lists[source.index()][at].lists.classes.iter();
+        let members = classes.flat_map(|(_, list)| list.members());
+        members.filter(|it| it.held_as != LIVE).find_map(|it| {
+            let (judge, hops) = history.owners[at + 1][&it.entity.id];
+            (hops == it.entity.hops + 1).then_some((at, source, judge, it.entity.id))
+        })
+    };
+    let mut all = (0..TICKS as usize).flat_map(|at| world.region_ids().map(move |it| (at, it)));
+    let (at, source, judge, id) = all.find_map(arrival).unwrap();
+    let sheet = history.sheet(judge);
+    history.blocks[judge.index()][..=at].iter().for_each(|it| sheet.write().apply(it).unwrap());
+    let (mut table, mut told) = (WideTable::new(filter.clone(), 20), Vec::new());
+    for later in 0..3 {
+        let tick = Tick((at + 1 + later) as u32);
+        if later > 0 {
+            let events = Vec::from_iter((later == 1).then_some(Event::Retired(id)));
+            sheet.write().apply(&history.block_of(judge, tick.0, events)).unwrap();
+        }
+        let mut lists = RegionLists::none_of(ClassChoice::all());
+        for region in world.region_ids() {
+            let mut own =
+                TickLists { tick, ..TickLists::clone(&history.lists[region.index()][at]) };
+            for (_, list) in &mut own.lists.classes {
+                let is_kept = region == source || later == 0;
+                let kept = list.members().iter().filter(|it| is_kept && it.entity.id == id);
+                *list = ClassList::of(kept.cloned().collect());
+            }
+            lists.regions.insert(region, own.into());
+        }
+        let picture = of_lists(world, tick, lists).with(View::new(sheet.clone(), tick));
+        assert_eq!(picture.stale(&filter), []);
+        let news = table.news(&picture);
+        let put = news.put.iter().filter(|it| it.entity.id == id).map(|it| it.region);
+        told.push((Vec::from_iter(put), news.gone.contains(&id)));
+    }
+    assert_eq!(told, [(vec![judge], false), (vec![], true), (vec![], false)]);
 }
 
 #[test]
