@@ -901,3 +901,20 @@ If it is accepted at once, no export shows that last step. So the check now allo
 - **A disk in doubt:** the witness loses counters, but never beside a liar, so it does not try the fork that the quorum of 2f+2 prevents. Nor does it play a second store.
 - **Bugs whose kind of fault neither checker plays:** colluders and ids that two entities have, small or full links, an impostor on a gateway's port, failing syncs,
   schedules that a liar keeps back, changes of the clock that are planned with `--at`, and a dishonest clerk at the making of a world.
+
+## Seed 151002, with its bound of 20 s again
+
+Every run was on a machine that others overloaded. All were with `--seconds 180`, but the fourth with 150. The last three printed what each wait was waiting for.
+
+| code | priority | result |
+| --- | --- | --- |
+| before W2022's fix | usual | **reported 30 broken** in round 3, at speed 5: 32 s |
+| with the fix | usual | **reported 30 broken** in round 3: 47 s |
+| the same | raised | **reported 30 broken** in round 5, at speed 5: 26 s |
+| 38e69494 | raised | **reported 30 broken** in round 7, at speed 5: 34 s |
+| 85a79793 | raised | **reported 30 broken** in round 3: no healthy world in 60 s |
+| the same | raised | stopped in round 3, once it had shown why |
+
+Round 1, with the empty disk, passed in all six, so also once without the fix. In the last three runs every server was healthy throughout the long wait, and only the witness's own subscribers were behind.
+The last also asked the servers, and none of their regions was a tick late ([W3313](bugs/W3313-the-witness-falls-behind-a-wide-fast-world.md)). The first three were not traced. The first guess was that the servers lacked CPU.
+A run of `91fc6f47` beside the last one never got past round 2, where one server gave no answer. That was not traced, so there is no comparison.

@@ -5,25 +5,87 @@ A bug's name is a letter for its area and a number. Bugs from before `b7cb232` a
 [bugs.md](../bugs.md), and [another page](../bugs-at-format-10.md) has the leads that were
 open at format 10.
 
-`make bug-index` writes this page from each file's title and its line `**State:**`. Do not edit it.
+`make bug-index` writes this page from `standing.txt`, and from each file's title and its line
+`**State:**`. Do not edit it.
+
+## Where things stand
+
+Format 12 has been through the first of four passes over the bugs of `91fc6f47`. Bugs numbered from 3000 are of this pass.
+
+**Open losses.** A killed program's late write from another machine (G1123, G1800): its rule is [modelled](../order-of-writes.md), and not built. That rule also closes B3151 and B3652.
+
+**Open wrong answers.** The report (R3600 to R3607), SUMO (B3622 to B3630), health (T3614, M3615, M3618, M3619), times and input (T3610, T3611, T3613, M3617, G3650), the map (B3634 to B3647), G3651, B3162 and G3159.
+
+**Open halts.** K44, M717, M3616, R3609, T3612, G3312, G3633, K45, K51, O30, R713, and the liar's R30 and O83.
+
+**What testers found.** Three testers of `91fc6f47` found 18 bugs. Five testers of the fixes found 24 more, of which over half came of the fixes. So each fix below is suspect until a tester has failed to break it.
+
+**Left over, and in no file of its own.**
+
+- [The unscripted liar](../unscripted-liar.md) finds two of the ten known bugs that need a liar, where seven are wanted. It has passed 1,900 seeds, of 50,000.
+- The seeded test of reads has run about 1,400 seeds, and covers no densities, shapes or liars. `make bench-readers` has not been run.
+- The gateway's mirror holds no share of [the budget](../one-budget.md), and no work is shed for lack of CPU. Only one of the five memory cases ran at ten times its size.
+- A third agency's claim can still void an expulsion ([drafts](../drafts-as-shown.md)). What a recorder signed before a `rekey` is not believed ([recorded ticks](../recorded-ticks.md)).
+- [What a message costs](../what-a-message-costs.md) and [one server's word](../one-servers-word.md) end with leads, all from reading.
+- A file or request still replaces a whole shape. Only the map's redraw keeps its class and properties.
+- A find has no deadline of its own, and arrivals count as progress, so a call can outlast its timeout.
+- G303's backlog test passes any failure that does not say "unanswered". Seed 1000000010335000451 fails by a needless handover, as at `91fc6f47`, and was not traced.
+- The audit did not notice that a `Waiting` event, from refused to held, was left out of a history. That was seen once, in another history than its own tests use.
+- Tests were not seen to fail without their fixes for G3201, G3211 to G3213, G3304, G3154, G2021 and G1030. L3055 and G3261 have no test. The new planted bugs fit, and nearly none has been run.
+- The model of the order of writes has had no second reader.
+- The product has grown by about 5,000 lines. Building that model is to delete about 900.
 
 ## Open, wholly or in part
 
 - [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders
 - [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one
 - [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event
+- [B3151](B3151-the-bridge-erased-confirmed-tags.md): The TAK bridge erased tags that people had had confirmed
+- [B3162](B3162-an-erased-shape-stayed-on-phones.md): An erased shape stayed on phones for good
+- [B3622](B3622-a-saved-state-gives-other-traffic.md): `--load-state` gives other traffic, and is not refused
+- [B3623](B3623-a-rebuilt-network-ignores-a-closure.md): A closure is silently ignored after SUMO's network is rebuilt
+- [B3624](B3624-a-branch-forgets-closures.md): A branch forgets SUMO's past closures
+- [B3625](B3625-jammed-cars-enter-a-closure.md): Jammed cars are teleported into a closure
+- [B3626](B3626-a-taxi-drives-through-a-closure.md): A taxi drives through a closure
+- [B3627](B3627-a-car-parks-inside-a-closure.md): A car that seeks a car park drives into a closure
+- [B3628](B3628-a-closure-erases-a-stop.md): A closure destroys a vehicle's own stop
+- [B3629](B3629-a-closed-junction-stays-open.md): A closure over a junction closes nothing
+- [B3630](B3630-a-mask-closes-nothing.md): A mask round the globe closes nothing
+- [B3631](B3631-readable-time-crashes-the-bridge.md): `baton-sumo` crashes at a closure with `human-readable-time`
+- [B3634](B3634-a-failed-order-leaves-no-message.md): A failed order can leave no message on the map
+- [B3635](B3635-old-outcomes-stay.md): The map goes on showing old outcomes
+- [B3636](B3636-a-redraw-gives-a-false-trend.md): A redrawn zone shows a false trend
+- [B3637](B3637-a-withdrawal-recalls-a-loan.md): "Withdraw the offer" recalls a live loan
+- [B3638](B3638-paused-while-the-gateway-is-down.md): With the gateway down, the clock's panel goes on saying "Paused."
+- [B3639](B3639-odd-corners-make-a-zone.md): The map takes crossed or coinciding corners for a zone
+- [B3640](B3640-the-map-misjudges-peoples-rights.md): The map misleads people about their rights
+- [B3641](B3641-hard-to-read-orders-and-labels.md): Some orders, refusals and labels are hard to read
+- [B3642](B3642-the-map-flickers.md): The map can flicker for good between entities and density
+- [B3643](B3643-tags-swallow-gestures.md): Regions' tags swallow drags, pinches and the wheel
+- [B3644](B3644-totals-leave-out-those-crossing.md): A region's card, the map's header and `baton status` leave out those who are crossing
+- [B3645](B3645-a-false-loss-of-contact.md): The map says "No contact with the gateway" beside a halted region
+- [B3646](B3646-a-replay-has-no-held-borders.md): A replay has no held borders
+- [B3647](B3647-a-thawed-gateway-counts-no-servers.md): A gateway that was frozen says "0 / 4 servers up"
+- [B3648](B3648-following-outlives-an-entity.md): Following outlives a retired entity
+- [B3649](B3649-misleading-words-on-the-map.md): Four of the map's labels mislead
+- [B3652](B3652-a-redraw-replaces-a-change-in-its-round-trip.md): A redraw on the map replaces a change that is made in its round trip
 - [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
 - [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions
-- [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives
 - [G303](G303-a-backlog-on-a-tiny-budget.md): On a tiny budget, a backlog for entities that keep crossing drains too slowly
 - [G717](G717-find-lacks-an-old-handoff.md): In a busy region, a find takes its whole timeout and lacks an old handoff
 - [G809](G809-a-batch-over-grpc-is-too-small.md): A batch over gRPC may take 4 MiB, where its definition says 32
 - [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other
-- [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a closed border keeps refusing
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
-- [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
-- [G2021](G2021-squares-beside-a-loading-region.md): Certified squares can count twice one who has crossed through a region that is loading
+- [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command
+- [G1800](G1800-a-killed-caller-undid-the-next.md): The last write of a killed program undid one of the next
+- [G3159](G3159-an-expired-token-on-a-slow-clock.md): An expired token commanded through a gateway whose clock was slow
+- [G3312](G3312-an-entity-that-passed-a-halted-region.md): A gateway cannot command an entity that has passed through a region which has since halted
+- [G3352](G3352-cut-off-crews-locked-out-others.md): Crews in a cut-off area locked out crews elsewhere
+- [G3632](G3632-a-drawing-in-a-pause-has-the-wrong-error.md): Python's drawings in a pause raise the wrong error
+- [G3633](G3633-ctrl-c-hangs-a-connection.md): A Ctrl-C in `send` can hang a Python connection for good
+- [G3650](G3650-turkish-capitals-make-a-second-shape.md): `IŞIK` draws a second shape beside `Işık`
+- [G3651](G3651-applied-reports-count-as-superseded.md): Reports that took effect are counted as superseded
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
@@ -57,13 +119,19 @@ open at format 10.
 - [L1702](L1702-a-bet-can-cost-more-than-is-promised.md): A bet may cost more than promise 227 allows
 - [L1932](L1932-the-evacuation-takes-too-much-memory.md): The evacuation's servers take more memory than their bound
 - [L1933](L1933-late-machines-overfill-a-full-link.md): Late machines overfill a link that is really full
-- [L2142](L2142-a-liars-rejoins-in-a-pause-move-the-lead.md): A liar's requests to rejoin in a pause can move the lead
 - [L2300](L2300-a-leader-hands-over-beside-a-liar.md): Beside a liar, an honest leader sometimes hands over a calm region
 - [L2301](L2301-a-closing-snapshot-did-not-come.md): Beside a silent server, a snapshot of the whole world did not come
 - [L2302](L2302-a-late-pause-fails-the-closing-reports.md): The judge does not allow for reports that a late pause makes unknown
 - [L2303](L2303-two-backlogs-outlast-the-judge.md): After a storm, a backlog of ticks or of reports can take over 15 s to drain
+- [L3620](L3620-convictions-slow-the-world.md): Convicting an agency slows the whole world
+- [L3621](L3621-each-renewal-delays-the-world.md): Each renewal of the lease delays the whole world
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M2141](M2141-failed-rounds-slow-a-council.md): After many failed rounds, each silent proposer holds the council up for seconds
+- [M3615](M3615-a-stall-blames-servers-that-are-back.md): After an outage, the alerts blame sound servers
+- [M3616](M3616-no-takeover-while-the-standby-hears.md): No takeover comes while the standby can still hear the server
+- [M3617](M3617-auto-resume-ignores-its-time.md): `baton clock auto-resume` ignores `--at`
+- [M3618](M3618-a-retired-server-is-not-told.md): A server that comes back is not told that it is retired
+- [M3619](M3619-a-liars-alert-never-ends.md): The alert for a liar cannot be ended once it is replaced
 - [O30](O30-an-old-disk-in-a-power-cut-of-all.md): A power cut halts a group of four if one disk comes back old, though every server is up
 - [O83](O83-seven-rounds-failed-under-attack.md): A group of seven failed seven rounds in a row under attack
 - [R9](R9-replica-stays-behind.md): A replica on a small link stayed behind while an agency attacked
@@ -75,7 +143,22 @@ open at format 10.
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
 - [R1263](R1263-no-heir-for-an-expelled-agency.md): A second branch asks an expelled agency to name its heir
 - [R1870](R1870-a-halted-region-slows-a-start.md): A region that has long been halted makes its server's start slow
+- [R3600](R3600-riders-are-removed-where-they-boarded.md): Riders who are removed with their bus are counted where they boarded
+- [R3601](R3601-a-report-ends-at-a-halt.md): A report silently ends where one region halted
+- [R3602](R3602-the-timeline-drops-an-evacuation.md): The timeline drops an order to evacuate
+- [R3603](R3603-an-opening-reads-as-a-closure.md): `baton orders` shows an opening as a closure
+- [R3604](R3604-two-logs-deny-an-order.md): Two copies of an order log make the report deny an applied order
+- [R3606](R3606-orders-takes-one-recording.md): `baton orders` takes no second recording
+- [R3607](R3607-refusals-are-not-in-the-report.md): The report and `baton orders` do not show refusals
+- [R3608](R3608-a-slow-recorder-starves-regions.md): A recorder that is short of CPU starves some regions
+- [R3609](R3609-a-catch-up-outruns-recorders.md): A catch-up outruns dead recorders, and can fill the disks
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough
+- [T3610](T3610-cues-swap-when-a-clock-is-mended.md): Two cues are played in reverse once a clock is put right
+- [T3611](T3611-a-wait-counts-from-a-wrong-clock.md): `--at +20s` counts from the machine's own clock
+- [T3612](T3612-services-die-in-a-branch.md): The gateway's and the recorder's services cannot start in a branch
+- [T3613](T3613-days-in-a-workbook-without-marks.md): Days in a workbook that has lost its writer's marks are read as seconds
+- [T3614](T3614-status-is-well-in-a-split.md): `baton status` exits with 0 in a split
+- [W3313](W3313-the-witness-falls-behind-a-wide-fast-world.md): The witness cannot read 66 regions at speed 5, and blames the world
 
 ## Limits
 
@@ -230,6 +313,22 @@ open at format 10.
 - [B1292](B1292-other-draws-after-a-saved-state.md): From a saved state, other random draws gave other traffic too
 - [B1293](B1293-a-kill-in-the-first-greeting.md): A kill in the first greeting after an upgrade brought deleted markers back
 - [B1801](B1801-a-killed-bridges-tag-came-late.md): A killed TAK bridge's last command could leave a tag wrong
+- [B3150](B3150-a-move-in-a-pause-was-lost.md): A marker's move was lost if the TAK bridge restarted before the world took it
+- [B3152](B3152-the-bridge-reported-what-it-could-not-save.md): A TAK bridge reported what it could not save
+- [B3153](B3153-a-quiet-server-left-markers-untagged.md): A quiet TAK server left markers untagged
+- [B3155](B3155-a-redraw-dropped-a-zones-status.md): A redraw on the map dropped a zone's status and class
+- [B3161](B3161-an-entity-kept-anothers-name-and-kind.md): A DIS or TAK entity kept another thing's name and kind
+- [B3300](B3300-a-steer-after-a-wait-did-nothing.md): A steer was applied and did nothing, if its entity had waited at a border
+- [B3301](B3301-a-route-overshot-into-a-closed-region.md): A route that stayed in its region stopped at the border of a closed one
+- [B3302](B3302-a-short-patrol-stood-still.md): A short patrol that started on its second end stood still for good
+- [B3311](B3311-an-old-loaded-world-failed-its-check.md): After the upgrade, a sound world with moving loads failed `baton check` as forged
+- [B3402](B3402-a-restart-in-a-pause-lost-markers.md): A TAK bridge that restarted in a long pause lost the markers that were placed in it
+- [B3403](B3403-one-bad-bit-erased-a-bridges-memory.md): One damaged bit erased a TAK bridge's memory, and then every marker
+- [B3700](B3700-a-restart-undid-orders-to-markers.md): A TAK bridge's restart undid confirmed orders to markers
+- [B3701](B3701-a-dis-restart-erased-names.md): A DIS bridge's restart erased confirmed names and types
+- [B3702](B3702-a-new-type-erased-a-name.md): A change of a marker's type erased the name that staff had given it
+- [B3703](B3703-a-feed-deleted-a-live-shape.md): A feed deleted a live shape from phones every 30 s
+- [B3704](B3704-a-callsign-from-a-pause-was-lost.md): A callsign or kind that changed in a pause was lost if the TAK bridge restarted
 - [C1](C1-one-liar-and-a-distant-replica.md): One liar stops a group of four if one replica is far away
 - [C2](C2-an-old-disk-goes-unnoticed.md): An old disk goes unnoticed, and with one liar the chain forks
 - [C3](C3-two-liars-draw-a-replica-on.md): Two liars halt a group of seven for good
@@ -271,6 +370,15 @@ open at format 10.
 - [C1000](C1000-a-called-off-speed-takes-effect.md): After a pause had moved up, the world took a speed that was called off
 - [C1001](C1001-a-dropped-polka-halts-the-council.md): A seat that dropped an overdue polka could halt the council
 - [C1100](C1100-called-off-was-untrue.md): A change named a speed as called off that was then played, or dropped one unsaid
+- [C3000](C3000-a-refusal-outlived-its-height.md): One liar halted its group with a part that it showed a height early
+- [C3001](C3001-an-honest-proposer-was-convicted.md): One liar had an honest proposer convicted
+- [C3002](C3002-a-lock-was-committed-a-height-early.md): One bad bit kept a server out of its group for the rest of a pause
+- [C3003](C3003-a-liar-filled-disks-in-a-pause.md): One liar filled its mates' disks in a pause
+- [C3004](C3004-a-leader-blocked-its-replacement.md): A lying leader blocked every reconfiguration in a pause
+- [C3008](C3008-a-doubtful-seal-convicted.md): Evidence convicted a server for a vote that it had marked as doubtful
+- [C3009](C3009-rounds-in-a-pause-grew-without-bound.md): In a long pause, a dead proposer's round grew longer with every round that had failed
+- [C3450](C3450-a-liar-put-off-a-second-reconfiguration.md): A liar put off the second reconfiguration of a pause
+- [C3760](C3760-a-liar-spent-a-first-rejoins-blocks.md): A liar spent the blocks that an honest server's first rejoin had earned
 - [F1100](F1100-an-amendment-refused-for-one-handshake.md): An amendment was refused because one handshake had failed
 - [F1102](F1102-a-test-took-an-interruptions-first-tick-for-final.md): A test took the first tick that an interruption named for its last
 - [F1381](F1381-the-firewall-locked-out-a-member.md): The firewall locked out a member when DNS failed, or for a card's spelling
@@ -364,6 +472,7 @@ open at format 10.
 - [G156](G156-five-minutes-in-ticks.md): Below 20 ticks a second, an `unknown` command took effect long after its five minutes
 - [G160](G160-density-without-those-crossing.md): The map's density left out every entity that was crossing
 - [G161](G161-a-slow-region-drags-a-watch.md): A slow region held back a watch of sound regions without bound
+- [G163](G163-free-for-only-a-moment.md): Under overload, a command can miss an entity that crosses again as soon as it arrives
 - [G164](G164-a-link-lost-under-the-camera.md): The map ignored a link that was opened while it wrote its camera
 - [G165](G165-gone-in-a-stale-region.md): A Python watch called living entities `gone` when it began again while their region was stale
 - [G166](G166-two-restarts-in-a-pause.md): A Python watch gave up at once at the second restart of its gateway in one pause
@@ -474,6 +583,7 @@ open at format 10.
 - [G956](G956-operators-missed-a-twins-old-disk.md): The simulator's operators missed the old disk of a former twin
 - [G980](G980-rounds-fail-on-a-heavy-tick.md): Short of CPU, a group fails round after round on one heavy tick
 - [G1000](G1000-a-liar-lures-a-reader-tick-by-tick.md): A liar that always had the very next tick held a reader for good
+- [G1001](G1001-a-refused-rider-is-missed.md): A command misses the rider of a vehicle that a closed border keeps refusing
 - [G1020](G1020-binary-attributes-were-taken-for-names.md): Cars with binary attributes crowded engines out of a sample
 - [G1021](G1021-two-ports-used-up-the-files.md): Idle connections at a gateway's two ports shut out a controller
 - [G1022](G1022-a-replays-regions-had-the-last-steward.md): A replay's `regions.geojson` named a steward before its time, and had no closures
@@ -485,10 +595,10 @@ open at format 10.
 - [G1100](G1100-reported-ahead-at-the-edge.md): An entity that was reported ahead as it entered the world ran ahead of its line
 - [G1101](G1101-a-late-report-slides-along-the-edge.md): A late report slides its entity along the world's edge
 - [G1102](G1102-a-keyed-call-hangs-at-a-closed-border.md): A keyed spawn or an older report hung while its entity waited at a closed border
+- [G1103](G1103-a-far-command-misses-a-shuttling-rider.md): From a distant gateway, a command misses the rider of a vehicle that keeps crossing an open border
 - [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory
 - [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row loses to an earlier one, through a distant gateway with a slow clock
 - [G1122](G1122-a-send-that-timed-out-undid-the-next.md): A `Send` that had timed out undid its caller's next command
-- [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command
 - [G1130](G1130-a-watch-drops-those-in-a-region-that-it-lacks.md): A watch calls entities gone that have crossed into a region of which it has no state
 - [G1230](G1230-a-given-up-report-superseded-the-next.md): A report that was given up superseded the next one
 - [G1231](G1231-a-new-connection-forgot-what-was-given-up.md): A new Python connection forgot the calls that were given up
@@ -501,7 +611,6 @@ open at format 10.
 - [G1323](G1323-one-agency-took-away-the-maps-counts.md): One agency's shapes took away all of the map's counts
 - [G1540](G1540-a-faster-speed-ended-a-call.md): A faster speed ended the calls that were under way
 - [G1541](G1541-lost-reports-held-up-commands.md): Reports for many lost entities held up their gateway's commands
-- [G1800](G1800-a-killed-caller-undid-the-next.md): The last write of a killed program undid one of the next
 - [G1802](G1802-a-damaged-record-made-callers-wait-for-ever.md): A damaged or stale record of a dead caller made every writer wait for ever
 - [G1811](G1811-a-change-renewed-an-expired-token.md): Changing a person's terms renewed their token for 30 days
 - [G1812](G1812-orders-went-to-a-deleted-log.md): Orders were logged in a file that had been deleted
@@ -512,8 +621,47 @@ open at format 10.
 - [G1853](G1853-a-density-moved-entities-over-a-line.md): A density counted an entity in the next cell
 - [G1854](G1854-a-running-density-mixes-ticks.md): A density of a running world could mix ticks
 - [G2020](G2020-counted-twice-through-a-corner.md): A density counted twice one who had crossed through a region that it lacked
+- [G2021](G2021-squares-beside-a-loading-region.md): Certified squares can count twice one who has crossed through a region that is loading
 - [G2080](G2080-map-pages-starved-the-mirror.md): Many map pages starved the mirror, and nearly every view was stale
 - [G2143](G2143-a-wait-for-an-entity-that-laps-elsewhere.md): A command waited for 100 ticks where its entity no longer came
+- [G3005](G3005-a-reader-took-a-block-without-ticks.md): One liar made an honest gateway refuse true reads
+- [G3006](G3006-a-liar-made-a-gateway-blame-itself.md): One liar made a gateway say for good that it was behind
+- [G3007](G3007-a-starved-gateway-blamed-sound-servers.md): A starved gateway called sound servers unreachable
+- [G3154](G3154-an-edited-copy-overwrote-its-zone.md): An edited copy of a zone overwrote the zone
+- [G3156](G3156-a-viewer-got-anothers-role.md): A viewer got another person's role, and one unit's name gave two units
+- [G3200](G3200-wide-snapshot-shows-a-former-owner.md): A wide snapshot shows a truck under a former owner
+- [G3201](G3201-wide-watch-keeps-retired-entities.md): A wide watch keeps retired entities while another region is stale
+- [G3202](G3202-count-with-allow-stale-too-high.md): A count with `allow_stale` is too high, though `stale` is empty
+- [G3203](G3203-feeds-keep-one-retired-next-door.md): GeoJSON and watches list trucks that were retired next door
+- [G3204](G3204-old-outlines-pass-for-fresh.md): TAK gets an old perimeter and an erased zone as fresh
+- [G3205](G3205-cut-off-density-is-live.md): A gateway that is cut off in a pause calls its density `live`
+- [G3206](G3206-halted-region-freezes-density.md): A halted region freezes the whole density
+- [G3207](G3207-resumed-by-tick-stays-wrong.md): A watch that is resumed by tick stays wrong
+- [G3208](G3208-refusals-copied-for-each-tick.md): A crowd at a closed border has its refusals copied for each tick
+- [G3209](G3209-wide-watch-fills-the-link.md): One wide watch fills a gateway's link for good
+- [G3210](G3210-wide-watch-never-gets-a-busy-region.md): A wide watch never gets a region with over 1 MiB of lists
+- [G3211](G3211-wide-snapshot-needs-every-neighbour.md): A wide snapshot fails for a region that it does not read
+- [G3212](G3212-watch-goes-silent.md): A watch goes silent for good when its gateway's key is retired
+- [G3213](G3213-known-keeps-other-geometry.md): A poller of shapes keeps another version's geometry
+- [G3214](G3214-truck-at-a-stale-border-is-fresh.md): In a split, feeds call a truck fresh under an owner that it left long ago
+- [G3250](G3250-pages-beside-a-crowd.md): A waiting crowd filled a gateway's memory
+- [G3251](G3251-unknown-commands-filled-a-gateway.md): Commands for a halted region filled a gateway
+- [G3252](G3252-a-crowd-grew-watches-past-their-limit.md): A crowd took watches past their limit
+- [G3253](G3253-a-million-keys-aborted-a-gateway.md): A million keys aborted a gateway
+- [G3254](G3254-counts-panicked-after-a-shortage.md): Every count panicked after memory had been short
+- [G3260](G3260-a-new-thread-aborted-a-gateway.md): Under `ulimit -v`, a new thread could abort a gateway
+- [G3261](G3261-idle-threads-took-the-allocators-room.md): With no address space to spare, blocks on their way aborted a gateway
+- [G3303](G3303-send-lost-its-turn-in-an-outage.md): After an outage, a dead program's command undid the next `baton send`
+- [G3304](G3304-a-prolongation-reached-later-calls.md): A prolongation overrode the last tick of every later call with its id
+- [G3305](G3305-a-workers-given-up-call-undid-the-next.md): A call that one worker had given up undid the program's next write
+- [G3306](G3306-a-waiting-copy-outlasted-a-later-counter.md): A given-up command overtook a later one through the same gateway
+- [G3307](G3307-a-row-was-dated-before-its-first-tick.md): A report was dated before its first tick, and lost to the one that it was waiting out
+- [G3308](G3308-a-first-tick-blocked-a-region.md): One call with a distant first tick blocked all of a gateway's writes to a region
+- [G3350](G3350-a-far-traveller-could-not-be-found.md): An entity that had crossed over eight regions could not be found or reported
+- [G3351](G3351-a-removal-from-an-outage-hid-a-retirement.md): After an outage, a retirement that was given up swallowed a later report
+- [G3406](G3406-a-drawing-that-waited-its-turn-failed.md): A drawing that only waited its turn was `unknown` or `unavailable`
+- [G3407](G3407-no-ticket-after-a-change-of-key.md): Commands that a change of key cut short had no ticket
+- [G3762](G3762-timed-frames-hid-a-halt.md): One liar's timed frames made a gateway hide a halt
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks
@@ -600,6 +748,13 @@ open at format 10.
 - [L1941](L1941-a-reader-stayed-with-a-replica-that-was-behind.md): A reader stayed with a replica that was far behind its group
 - [L1942](L1942-a-late-client-sent-lists-that-had-expired.md): A client that read five seconds late sent only lists that had expired
 - [L2060](L2060-a-late-judge-filled-its-memory.md): A late judge filled its memory, and one that lost a driver accused the servers
+- [L2142](L2142-a-liars-rejoins-in-a-pause-move-the-lead.md): A liar's requests to rejoin in a pause can move the lead
+- [L3050](L3050-a-neighbours-empty-batches-halted-a-group.md): One liar next door could halt a sound group, or have an honest server retired
+- [L3053](L3053-a-neighbours-early-bytes-filled-memory.md): One liar next door could make a server hold gigabytes for good
+- [L3054](L3054-one-answer-filled-a-clients-memory.md): One lying server could fill the memory of other agencies' gateways and recorders
+- [L3055](L3055-a-short-petition-beside-a-long-one.md): One agency's petitions could all but halt a sound group
+- [L3056](L3056-bills-in-early-outlines-filled-a-mates-memory.md): One lying server could make a mate hold over a gigabyte
+- [L3763](L3763-a-new-client-held-more-than-it-counted.md): A new client held 88 times the bytes that it counted
 - [M1](M1-resume-after-replacements.md): Once servers had been replaced, an interrupted world could never be resumed
 - [M2](M2-forged-snapshot.md): Retired keys and a liar forged a snapshot of the present
 - [M3](M3-closed-roster-reopened.md): A restart reopened a closed roster, and an entity was duplicated
@@ -740,6 +895,21 @@ open at format 10.
 - [M1830](M1830-a-leaked-key-waited-for-its-successor.md): A leaked key was retired only once its successor ran
 - [M1831](M1831-a-replaced-server-could-get-a-seat.md): A server that was being replaced could be given another seat
 - [M1834](M1834-a-branch-seated-a-replaced-key.md): A branch could seat a key that another branch was replacing
+- [M3051](M3051-one-servers-word-raced-the-clock.md): One liar could move the world's clock ten minutes ahead
+- [M3052](M3052-a-wavering-newcomer-stopped-the-council.md): One agency could stop the control plane for five minutes
+- [M3110](M3110-a-draft-retired-an-unshown-server.md): A signed reconfiguration retires a server that nobody signed for
+- [M3111](M3111-two-admissions-retired-a-server.md): Two admissions retire a founding agency's only server
+- [M3112](M3112-a-leaked-key-voted-through-a-pause.md): In a pause, `replace --now` never retires a leaked key
+- [M3113](M3113-an-admitted-server-never-joined.md): An admitted agency's server never joins
+- [M3114](M3114-a-takeover-voided-a-relocation.md): A takeover voids a relocation, and a claim voids its own agency's expulsion
+- [M3115](M3115-approve-hung-behind-an-unstarted-server.md): A server that never starts hangs every later `approve`
+- [M3116](M3116-an-altered-copy-blocked-a-relocation.md): One agency's altered copy of a proposal blocks a relocation
+- [M3117](M3117-steps-in-a-pause-retired-a-server.md): Three steps in a pause retire a server that was switched off
+- [M3118](M3118-a-standby-called-a-running-world-interrupted.md): A standby calls a running world interrupted
+- [M3310](M3310-an-upgrade-came-between-a-replacements-halves.md): An upgrade came between the two halves of a replacement
+- [M3732](M3732-an-expulsion-undid-a-replacement.md): An expulsion undoes a replacement
+- [M3733](M3733-a-claim-voided-its-own-expulsion.md): An agency's claim still voids its own expulsion
+- [M3761](M3761-a-leavers-word-did-not-level-its-group.md): A group was not levelled while one of its witnesses was being replaced
 - [O1](O1-ok-on-an-empty-disk.md): `/healthz` said `ok` on an empty disk
 - [O2](O2-now-misses-writes.md): A read of "now" missed acknowledged writes, and a running world was called interrupted
 - [O3](O3-resume-behind-writes.md): `baton clock resume` set the clock back behind acknowledged writes
@@ -881,6 +1051,19 @@ open at format 10.
 - [R1391](R1391-each-receipt-lifts-the-hold-of-other-regions.md): A receipt for one region lifts the hold of the others
 - [R1520](R1520-an-operators-command-made-a-whole-disk-old.md): An operator's command after a power cut made a whole disk old
 - [R1521](R1521-a-stale-counter-in-memory-vouched.md): A counter that a second store had left behind vouched for an old disk
+- [R3100](R3100-a-drop-gave-up-unrecorded-ticks.md): Dropping a dead recorder deletes the ticks that its successor was named to get
+- [R3101](R3101-a-late-recorder-signed-for-ticks-it-lacked.md): A recorder with `--from` signs for ticks that it never had
+- [R3102](R3102-a-hold-shorter-than-the-lease.md): A hold that is shorter than the lease loses ticks
+- [R3103](R3103-a-cut-off-group-deleted-a-recorders-ticks.md): A group that is cut off deletes ticks that a named recorder lacks
+- [R3104](R3104-a-gap-and-a-change-refused-an-export.md): A gap and one later reconfiguration stop `export` and `report`
+- [R3105](R3105-archived-parts-gave-a-false-gap.md): Archiving parts can make a recorder report a gap that is not there
+- [R3401](R3401-a-recorder-wrote-to-an-archived-part.md): A recorder signed for ticks that it wrote to a part which had been archived
+- [R3404](R3404-until-vouched-for-skipped-ticks.md): `record --until` exited with 0 though ticks were in no part
+- [R3405](R3405-a-recorder-had-reached-unplayed-ticks.md): `baton recorders` said that a recorder had reached ticks which were never played
+- [R3408](R3408-an-export-filled-memory.md): An export of a tiny world took gigabytes
+- [R3605](R3605-a-resume-is-dated-at-tick-0.md): The morning's resume was dated at tick 0
+- [R3730](R3730-a-first-recorder-held-the-world.md): A world's first recorder with `--from` holds the world
+- [R3731](R3731-a-recorder-signed-over-a-hole.md): A named recorder signs over a hole, and servers delete its ticks
 - [S1](S1-unreadable-checkpoints.md): A start deleted the checkpoints that it could not read
 - [S2](S2-flush-only-in-the-cache.md): A start built on a flush that was only in the cache
 - [S3](S3-a-block-that-catches-up.md): A block that caught up was too long for any client
@@ -929,6 +1112,7 @@ open at format 10.
 - [S1020](S1020-an-honest-replica-was-taken-for-a-lure.md): An honest replica that answered first was passed over as a liar
 - [S1890](S1890-a-liars-sketch-was-free.md): A liar's sketches cost its mates far more than they cost it
 - [S1891](S1891-syncs-could-starve-a-sketch.md): Syncs that followed each other could starve a sketch
+- [S3400](S3400-a-moved-disk-was-never-synced.md): A power cut after data folders were moved lost the whole world
 - [T1](T1-map-names-the-wrong-liar.md): The map names an innocent agency as the liar
 - [T2](T2-recorder-in-overload.md): In a long overload, clients stopped reading and every recording ended
 - [T3](T3-earlier-load.md): One agency could put back another's earlier load
@@ -1003,6 +1187,11 @@ open at format 10.
 - [T1105](T1105-a-change-of-key-gave-up-rows.md): A change of key ended the rows under way as unknown
 - [T1291](T1291-a-name-depended-on-how-it-was-saved.md): A world's id depended on how a name's accents and spaces were saved
 - [T2081](T2081-words-on-a-stale-region-passed-for-a-truck.md): The words on a stale region passed for a truck in the map's tests
+- [T3157](T3157-a-table-of-people-was-guessed-at.md): A table of people was loaded without the columns and rows that were not understood
+- [T3158](T3158-an-import-held-up-a-revocation.md): An import held up a revocation
+- [T3160](T3160-an-expiry-in-capitals-lasted-30-months.md): `+30M` lasted 30 months, and ordinary expiries were refused
+- [T3705](T3705-ordinary-tables-of-people-were-refused.md): Ordinary tables of people were refused, and a repeated header became a person
+- [T3706](T3706-a-shift-was-read-as-a-zone.md): A shift was read as a time and its zone, and a workbook's midnight as a whole day
 - [U1380](U1380-a-new-servers-disk-outside-the-folder.md): An upgrade did not wait for a new server whose disk is outside the folder
 - [W1](W1-witness-passed-unchecked.md): The witness passed records that it had not checked
 - [W2](W2-outsider-missed-a-liar.md): The outsider excused a proven liar for too long
@@ -1037,5 +1226,5 @@ open at format 10.
 - [W901](W901-a-test-assumed-a-quick-disk.md): A test assumed that checkpoints are written at once
 - [W1000](W1000-the-witness-waited-for-its-own-liar.md): The witness waited in vain for exit code 0 after its own liar was convicted
 - [W1100](W1100-a-grind-outlasted-its-end.md): The junk of `grind` outlasted the attack, and kept its own server from catching up
-- [W2022](W2022-a-wide-history-takes-longer.md): The witness gave a new disk 20 s to fetch the history of 33 regions
+- [W2022](W2022-a-wide-history-takes-longer.md): A new disk in a wide world took over 20 s to fetch its history
 - [W2140](W2140-a-drill-compared-two-runs.md): A drill compared the speed of two runs

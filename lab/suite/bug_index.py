@@ -6,6 +6,7 @@ from pathlib import Path
 
 FOLDER = Path(__file__).resolve().parents[2] / "journal" / "bugs"
 INDEX = FOLDER / "README.md"
+STANDING = FOLDER / "standing.txt"
 HEAD = """\
 # One file for each bug
 
@@ -14,7 +15,8 @@ A bug's name is a letter for its area and a number. Bugs from before `b7cb232` a
 [bugs.md](../bugs.md), and [another page](../bugs-at-format-10.md) has the leads that were
 open at format 10.
 
-`make bug-index` writes this page from each file's title and its line `**State:**`. Do not edit it.
+`make bug-index` writes this page from `standing.txt`, and from each file's title and its line
+`**State:**`. Do not edit it.
 """
 
 
@@ -50,7 +52,7 @@ class Bug:
 
 def index() -> str:
     bugs = sorted(Bug.read(it) for it in FOLDER.glob("*.md") if it != INDEX)
-    lines = [HEAD]
+    lines = [HEAD, STANDING.read_text()]
     for heading in ("Open, wholly or in part", "Limits", "Not bugs, or not reproduced", "Fixed"):
         listed = [it for it in bugs if it.heading == heading]
         if listed:
