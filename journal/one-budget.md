@@ -23,6 +23,7 @@ Only the last was built. The others were reasoned about.
 - Watches that are not read kept their shares for ever. One now ends if it has taken nothing for 30 s, and another claim is then refused.
 - A claim for each message could end a watch in the middle of its first table. An update is now judged by its first message.
 - A watch that had been let in could be refused its first table, since admission goes by the measured memory. That table may now take the 48 MiB that were reserved for it.
+- Every newcomer could take those 48 MiB, so [new watches ended old ones](bugs/G3800-new-watches-ended-old-ones.md). Now it can only while those who run have room. A lone watch was also [charged for copies](bugs/G3801-a-lone-watch-that-fits-was-refused.md).
 - With no least size for a small share, a watch of nothing ended when memory was gone, where it should say that its region is stale.
 
 ## Figures

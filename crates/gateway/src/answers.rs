@@ -34,8 +34,12 @@ pub const READER_TIME: Duration = Duration::from_secs(30);
 const WHOLE_BYTES_MAX: usize = 640_000_000;
 /// What the parts that wait for a slow reader take.
 const WAITING_BYTES: usize = 4 << 20;
+/// A part that waits takes about so many times what it counts for in a message.
+const WAITING_GROWTH: usize = 4;
 /// It is passed on in parts of this size.
 pub const PART_BYTES: usize = 64 << 10;
+/// So many entities make about such a part as text.
+const TEXT_PART_ENTITIES: usize = 128;
 
 pub struct Answers {
     turns: Permits,
@@ -49,6 +53,8 @@ pub struct Answers {
 pub struct Turn {
     answers: Arc<Answers>,
     permit: OwnedSemaphorePermit,
+    /// The most entities in a part, which is also bounded as a message is.
+    part_max: usize,
 }
 
 impl Answers {
@@ -62,7 +68,11 @@ impl Answers {
     }
 
     pub async fn turn(self: &Arc<Self>, wait: Duration) -> Result<Turn> {
-        Ok(Turn { permit: self.turns.take(1, wait).await?, answers: self.clone() })
+        Ok(Turn {
+            permit: self.turns.take(1, wait).await?,
+            answers: self.clone(),
+            part_max: usize::MAX,
+        })
     }
 
     /// An answer that was made whole, in parts. It is in the budget until it is read or cut off.
@@ -80,14 +90,15 @@ impl Answers {
         }))
     }
 
-    /// An answer whose parts are made as they are read, and which holds on to so many bytes meanwhile.
+    /// An answer of `sent_bytes` whose parts are made as they are read, and which holds on to `held_bytes` meanwhile.
     pub fn deal_out_parts<T: Send + 'static>(
         &self,
         held_bytes: usize,
+        sent_bytes: usize,
         mut parts: BoxStream<'static, T>,
     ) -> Result<BoxStream<'static, Result<T>>> {
         let mut share = self.budget.share();
-        share.claim(held_bytes + WAITING_BYTES)?;
+        share.claim(held_bytes + WAITING_BYTES.min(WAITING_GROWTH * sent_bytes))?;
         Ok(produced(async move |reader| {
             let _share = share;
             while let Some(part) = parts.next().await
@@ -99,6 +110,12 @@ impl Answers {
 }
 
 impl Turn {
+    /// For text, whose reader cannot tell the parts apart. Two of them stay with a connection that was cut off for as
+    /// long as that is open, outside the budget.
+    pub fn in_small_parts(self) -> Self {
+        Self { part_max: TEXT_PART_ENTITIES, ..self }
+    }
+
     /// The listing in parts, each made by `encode`. There is at least one.
     pub fn stream<T: Send + 'static>(
         self,
@@ -115,11 +132,12 @@ impl Turn {
         reader: Sender<Result<T>>,
     ) -> Result<()> {
         let (answers, mut turn, ends) = (self.answers, Some(self.permit), Instant::now() + TURN);
-        let (mut share, mut detached) = (answers.budget.share(), None);
+        let (mut share, mut detached, part_max) = (answers.budget.share(), None, self.part_max);
         loop {
             let encode = encode.clone();
             let (rest, part, is_last) = blocking(move || {
-                let part = encode(&api::take_part(&mut listing, Seen::extra_bytes));
+                let part = api::take_part(&mut listing.by_ref().take(part_max), Seen::extra_bytes);
+                let part = encode(&part);
                 let is_last = listing.is_empty();
                 (listing, part, is_last)
             })
@@ -162,9 +180,52 @@ async fn hand_over<T>(reader: &Sender<Result<T>>, part: T) -> Result<bool> {
 
 #[cfg(test)]
 mod tests {
+    use baton_protocol::{AgencyId, Entity, Kind, Point, RegionId, Tick, Velocity};
     use futures_util::TryStreamExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_short_list_is_not_refused_while_others_hold_the_budget() {
+        let budget = Budget::default();
+        budget.suppose_free::<256_000_000>();
+        let (answers, mut others) = (Answers::new(budget.clone()), budget.share());
+        others.claim(256_000_000).unwrap();
+        let list = |sent| {
+            answers.deal_out_parts(0, sent, futures_util::stream::iter([()]).boxed()).is_ok()
+        };
+        assert!(list(0) && list(100_000) && !list(10_000_000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue G3804")]
+    async fn a_part_that_is_left_unread_is_in_the_budget() {
+        let (budget, parts) = (Budget::default(), futures_util::stream::repeat(()).boxed());
+        let mut unread = Answers::new(budget.clone()).deal_out_parts(0, 1 << 30, parts).unwrap();
+        tokio::time::sleep(2 * READER_TIME).await;
+        let held = budget.held();
+        assert!(held > 0 || unread.next().await.unwrap().is_err(), "known issue G3804");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn text_that_is_cut_off_leaves_only_a_small_part_behind() {
+        let entity = Entity::still(Kind::Vehicle, AgencyId(0), Point { x: 0, y: 0 });
+        let seen = Seen {
+            entity: entity.into(),
+            region: RegionId(0),
+            tick: Tick(0),
+            position: Point { x: 0, y: 0 },
+            velocity: Velocity::default(),
+            altitude: None,
+            crossing_to: None,
+            is_set_aside: false,
+        };
+        let turn = Answers::new(Budget::default()).turn(TURN).await.unwrap().in_small_parts();
+        let unread = turn.stream(vec![seen; 100_000].into(), <[Seen]>::len);
+        tokio::time::sleep(2 * READER_TIME).await;
+        let left = unread.map_err(|it| it.code).collect::<Vec<_>>().await;
+        assert_eq!(left, [Ok(TEXT_PART_ENTITIES), Err(Code::Exhausted)]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn whole_answers_that_are_not_read_fill_a_budget_until_they_are_cut_off() {

@@ -28,7 +28,7 @@ pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors"
 /// one of over 4 MiB.
 const MESSAGE_BYTES_FULL: usize = 1 << 20;
 /// More than an entity takes in any message, apart from its attributes, its extras and its agency's name.
-const ENTITY_BYTES: usize = 128;
+pub(crate) const ENTITY_BYTES: usize = 128;
 
 /// Takes as many items as one message should hold.
 pub fn take_part<T>(items: &mut impl Iterator<Item = T>, extra: impl Fn(&T) -> usize) -> Vec<T> {

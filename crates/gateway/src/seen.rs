@@ -31,8 +31,10 @@ impl From<Found> for Seen {
 }
 
 impl Seen {
+    /// What its entity takes, once the mirror no longer shares it.
+    pub const COPY_BYTES: usize = size_of::<Entity>() + 2 * size_of::<usize>();
     /// What one takes that is kept until its entity has changed.
-    pub const KEPT_BYTES: usize = size_of::<Self>() + size_of::<Entity>() + 2 * size_of::<usize>();
+    pub const KEPT_BYTES: usize = size_of::<Self>() + Self::COPY_BYTES;
 
     /// What it takes in a message beyond what every entity does.
     pub fn extra_bytes(&self) -> usize {

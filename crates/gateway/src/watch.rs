@@ -146,11 +146,12 @@ impl Watch {
         }))
     }
 
-    /// A watch that has been let in is not then refused a first update that fits in the room which was reserved for it.
+    /// It is a newcomer's until the table is first filled.
     fn share(&self) -> Share {
-        let mut share = self.all.budget.share();
-        share.reserved = self.room.as_ref().map_or(0, |_| REGION_BYTES as usize);
-        share
+        match self.room {
+            Some(_) => self.all.budget.newcomer(REGION_BYTES as usize),
+            None => self.all.budget.share(),
+        }
     }
 
     async fn serve(

@@ -67,7 +67,7 @@ pub async fn entities(State(gateway): Shared, mut params: Params) -> Result<Resp
     );
     let due = vantage.due_times();
     let listing = mem::take(&mut present.entities).into();
-    let parts = turn.stream(listing, move |part| {
+    let parts = turn.in_small_parts().stream(listing, move |part| {
         let entities = outgoing::entities(gateway.world(), tick, part).entities;
         joined(entities.into_iter().map(|entity| point(gateway.world(), &due, entity, &present)))
     });

@@ -62,6 +62,7 @@ impl Gateway {
             it.shape.properties_json().len() + POINT_BYTES * points
         };
         let held = shapes.iter().map(|it| size_of::<[f64; 2]>() * it.shape.geometry.points()).sum();
+        let sent = shapes.iter().map(|it| api::ENTITY_BYTES + bytes(it)).sum();
         let mut shapes = shapes.into_iter();
         let first = api::take_part(&mut shapes, &bytes);
         let rest = iter::repeat_with(move || api::take_part(&mut shapes, &bytes));
@@ -79,6 +80,6 @@ impl Gateway {
                 }
             })
         });
-        self.answers.deal_out_parts(held, parts.boxed())
+        self.answers.deal_out_parts(held, sent, parts.boxed())
     }
 }

@@ -11,7 +11,7 @@ use super::{
     Watch,
     run::{End, STRIDE_TICKS},
     table::Table,
-    updates::{News, Updates},
+    updates::Updates,
 };
 use crate::{
     error::Result,
@@ -52,18 +52,20 @@ impl Playback {
                 )
             })
             .await;
-            let news = noted?;
-            share.claim(table.bytes() + news.as_ref().map_or(0, News::bytes))?;
-            let Some(news) = news else { continue };
+            let Some(news) = noted? else { continue };
+            news.charge(&mut share, table.bytes())?;
             self.watch.room.take();
-            share.reserved = 0;
             let is_known = is_resumed && next == first && stale.is_empty();
             if !is_known && let Err(end) = self.updates.tell(news, &stale, next == first).await {
                 return if let End::Refused(why) = end { Err(why) } else { Ok(()) };
             } else if next == last {
                 return Err(self.playhead.replay.stops_at(last).into());
             }
-            share.claim(table.bytes())?;
+            if next == first {
+                share.settle_at(table.bytes());
+            } else {
+                share.settle();
+            }
             next = next.plus(self.watch.every_ticks).min(last);
         }
     }

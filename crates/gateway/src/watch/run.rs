@@ -109,8 +109,9 @@ impl<'a> Run<'a> {
             true if stale.is_empty() => drop(news),
             true => return Err(End::Broken),
         }
+        let (table, share) = self.table();
+        share.settle_at(table.bytes());
         loop {
-            self.hold(0)?;
             let next = self.await_next(told, !stale.is_empty()).await?;
             let (ControlFlow::Continue(tick) | ControlFlow::Break(tick)) = next;
             let picture = self.picture(tick).await?;
@@ -122,6 +123,7 @@ impl<'a> Run<'a> {
             (stale, told) = (now_stale, tick);
             let news = self.news(picture).await?;
             self.updates.tell(news, &stale, false).await?;
+            self.table().1.settle();
         }
     }
 
@@ -253,15 +255,13 @@ impl<'a> Run<'a> {
 
     async fn news(&mut self, picture: Picture) -> Result<News, End> {
         let news = self.on_table(picture, Table::news).await?;
-        self.hold(news.bytes()).map(|()| news)
+        let (table, share) = self.table();
+        news.charge(share, table.bytes()).map_err(End::Refused)?;
+        Ok(news)
     }
 
-    /// Has its share cover the table, and so many bytes besides.
-    fn hold(&mut self, bytes: usize) -> Result<(), End> {
-        let (table, share) = self.table.as_mut().expect("the table is back");
-        share.claim(table.bytes() + bytes).map_err(End::Refused)?;
-        share.reserved = 0;
-        Ok(())
+    fn table(&mut self) -> &mut (Table, Share) {
+        self.table.as_mut().expect("the table is back")
     }
 
     /// Has the table note the picture, and then do the work.

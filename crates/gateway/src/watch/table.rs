@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// What an entity takes while it is looked at, and its reader is told of it.
-const TELLING_BYTES: usize = Seen::KEPT_BYTES + 2 * size_of::<(EntityId, Version)>();
+const TELLING_BYTES: usize = size_of::<Seen>() + 2 * size_of::<(EntityId, Version)>();
 
 pub struct Table {
     filter: Filter,
@@ -89,10 +89,11 @@ impl Table {
         let joining = picture.views(&self.filter).filter(|view| !self.has_read(view.region()));
         let joining: usize = joining.map(|view| view.count(&self.filter)).sum();
         if joining > 0 {
-            share.claim(self.bytes() + joining * TELLING_BYTES)?;
+            share.cover(self.bytes() + joining * TELLING_BYTES, joining * Seen::COPY_BYTES)?;
         }
         self.note(picture);
-        share.claim(self.bytes() + (self.leads.len() + self.unsure.len()) * TELLING_BYTES)
+        let told = self.leads.len() + self.unsure.len();
+        share.cover(self.bytes() + told * TELLING_BYTES, told * Seen::COPY_BYTES)
     }
 
     pub fn has_read(&self, region: RegionId) -> bool {

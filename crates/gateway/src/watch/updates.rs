@@ -34,11 +34,12 @@ pub struct News {
 }
 
 impl News {
-    /// What it takes while it waits for a slow reader.
-    pub fn bytes(&self) -> usize {
+    /// Has the share cover a table of so many bytes, and this while it waits for a slow reader.
+    pub fn charge(&self, share: &mut Share, table_bytes: usize) -> Result<(), Error> {
         let Self { put, gone, set_aside, uncertain, .. } = self;
-        (put.len() + set_aside.len()) * Seen::KEPT_BYTES
-            + (gone.capacity() + uncertain.capacity()) * size_of::<EntityId>()
+        let (seen, ids) = (put.len() + set_aside.len(), gone.capacity() + uncertain.capacity());
+        let bytes = table_bytes + seen * size_of::<Seen>() + ids * size_of::<EntityId>();
+        share.cover(bytes, seen * Seen::COPY_BYTES)
     }
 }
 
@@ -73,9 +74,10 @@ impl Updates {
         let bytes = entities * size_of::<api::Entity>() + ENCODED_GROWTH * update.encoded_len();
         let bytes = if update.more { 2 * bytes } else { bytes };
         let (share, last) = &mut *self.sent.lock().expect("counting does not panic");
-        share.claim(mem::replace(last, bytes) + bytes).map_err(End::Refused)?;
-        share.reserved = 0;
-        Ok(())
+        if self.told() > 0 {
+            share.arrive();
+        }
+        share.claim(mem::replace(last, bytes) + bytes).map_err(End::Refused)
     }
 
     /// Waits for as long as the reader takes, unless others need the memory.

@@ -67,8 +67,9 @@ impl<'a> WideRun<'a> {
             if told.as_ref().is_none_or(|(at, was)| (*at, was) != (tick, &stale)) {
                 let news;
                 (news, table) = heavy(move || (table.news(&picture), table)).await;
-                share.claim(table.bytes() + news.bytes()).map_err(End::Refused)?;
+                news.charge(&mut share, table.bytes()).map_err(End::Refused)?;
                 self.updates.tell(news, &stale, told.is_none()).await?;
+                share.settle();
             }
             let is_stale = !told.insert((tick, stale)).1.is_empty();
             tick = self.await_next(is_stale).await?;

@@ -74,6 +74,45 @@ fn watches_that_a_crowd_walks_into_end_until_the_rest_fit_and_a_small_one_goes_o
 }
 
 #[test]
+fn new_watches_are_refused_and_those_that_run_go_on_though_less_is_then_free() {
+    in_made_up_time(async {
+        let mut dice = Dice::seed_from_u64(0);
+        let populate = |region: RegionId, _| {
+            let still = Entity::still(Kind::Vehicle, AgencyId(0), Point { x: 9, y: 9 });
+            let one = |serial| Entity { id: EntityId::new(region, serial), ..still.clone() };
+            (0..if region == RegionId(0) { 2_000 } else { 0 }).map(one).collect()
+        };
+        let history = Arc::new(play_in(Fixture::with(2, 2, 1, populate, |_| {}), &mut dice));
+        let (outside, budget) = (Outside::new(&history, dice), Budget::default());
+        budget.suppose_free::<4_000_000>();
+        let (mirror, time) = (Mirror::new(outside.clone()), Timekeeper::new(outside, TIMEOUT));
+        tokio::spawn(time.clone().keep_time());
+        let watches = Watches::new(mirror, budget.clone(), TIMEOUT);
+        let (mut running, mut refused) = (Vec::new(), 0);
+        for _ in 0..40 {
+            let filter = Filter::new(&history.fixture.world, None).unwrap();
+            let watch = watches.admit(filter, 1).await.unwrap();
+            let mut updates = watch.follow(&time, None).await.unwrap();
+            // The newest may yet be refused its second update.
+            let first = timeout(TIMEOUT, updates.by_ref().take(2).collect::<Vec<_>>()).await;
+            if first.unwrap().iter().any(Result::is_err) {
+                refused += 1;
+                continue;
+            }
+            running.push(tokio::spawn(async move {
+                while updates.next().await.unwrap().map_err(|it| it.code)?.tick < TICKS {}
+                Ok::<_, Code>(())
+            }));
+        }
+        budget.suppose_free::<2_000_000>();
+        let ended = timeout(9 * TIMEOUT, futures_util::future::try_join_all(running)).await;
+        let ended = ended.unwrap().unwrap();
+        assert!(ended.len() > 1 && ended.iter().all(Result::is_ok), "{ended:?}");
+        assert!(refused > 0, "all were let in");
+    });
+}
+
+#[test]
 fn the_open_releases_are_not_kept_for_each_tick_that_has_been_read() {
     let history = play(&mut Dice::seed_from_u64(0));
     let (sheet, filter) = (history.sheet(RegionId(0)), Filter::new(&history.fixture.world, None));
