@@ -14,9 +14,9 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 
 **Open losses.** A killed program's late write from another machine (G1123, G1800): its rule is [modelled](../order-of-writes.md), and not built. That rule also closes B3151 and B3652.
 
-**Open wrong answers.** The report (R3600 to R3607), SUMO (B3622 to B3630), health (T3614, M3615, M3618, M3619), times and input (T3610, T3611, T3613, M3617, G3650), the map (B3634 to B3647), G3651, B3162 and G3159.
+**Open wrong answers.** The report (R3600 to R3607), SUMO (B3622 to B3630), health (T3614, M3615, M3618, M3619), times and input (T3610, T3611, T3613, M3617, G3650), the map (B3634 to B3647), G3651, G3822, B3162 and G3159.
 
-**Open halts.** K44, M717, M3616, R3609, T3612, G3312, G3633, K45, K51, O30, R713, and the liar's R30 and O83.
+**Open halts and crashes.** G3804, K44, M717, M3616, R3609, T3612, G3312, G3633, K45, K51, O30, R713, and the liar's R30 and O83.
 
 **What testers found.** Three testers of `91fc6f47` found 18 bugs. Five testers of the fixes found 24 more, of which over half came of the fixes. So each fix below is suspect until a tester has failed to break it.
 
@@ -31,7 +31,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - A find has no deadline of its own, and arrivals count as progress, so a call can outlast its timeout.
 - G303's backlog test passes any failure that does not say "unanswered". Seed 1000000010335000451 fails by a needless handover, as at `91fc6f47`, and was not traced.
 - The audit did not notice that a `Waiting` event, from refused to held, was left out of a history. That was seen once, in another history than its own tests use.
-- Tests were not seen to fail without their fixes for G3201, G3211 to G3213, G3304, G3154, G2021 and G1030. L3055 and G3261 have no test. The new planted bugs fit, and nearly none has been run.
+- Tests were not seen to fail without their fixes for G3201, G3211 to G3213, G3800 to G3803, G3154, G2021 and G1030. L3055 and G3261 have no test. The new planted bugs fit, and nearly none has been run.
 - The model of the order of writes has had no second reader.
 - The product has grown by about 5,000 lines. Building that model is to delete about 900.
 
@@ -86,6 +86,8 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [G3633](G3633-ctrl-c-hangs-a-connection.md): A Ctrl-C in `send` can hang a Python connection for good
 - [G3650](G3650-turkish-capitals-make-a-second-shape.md): `IŞIK` draws a second shape beside `Işık`
 - [G3651](G3651-applied-reports-count-as-superseded.md): Reports that took effect are counted as superseded
+- [G3804](G3804-parts-outlive-their-share.md): The last parts of an unread stream outlive its share
+- [G3822](G3822-a-wide-watch-is-empty-before-the-start.md): Before the start, a wide watch is empty, and all its regions are stale
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
@@ -662,6 +664,12 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [G3406](G3406-a-drawing-that-waited-its-turn-failed.md): A drawing that only waited its turn was `unknown` or `unavailable`
 - [G3407](G3407-no-ticket-after-a-change-of-key.md): Commands that a change of key cut short had no ticket
 - [G3762](G3762-timed-frames-hid-a-halt.md): One liar's timed frames made a gateway hide a halt
+- [G3800](G3800-new-watches-ended-old-ones.md): New watches ended old ones
+- [G3801](G3801-a-lone-watch-that-fits-was-refused.md): A lone watch that fits was refused
+- [G3802](G3802-an-empty-list-of-shapes-was-refused.md): An empty list of shapes was refused beside watches
+- [G3803](G3803-unread-geojson-aborted-a-gateway.md): Unread GeoJSON answers aborted a gateway
+- [G3820](G3820-a-dead-neighbour-holds-a-first-read.md): A dead neighbour holds the first read of a sound region for 10 s
+- [G3821](G3821-a-marker-at-an-unloaded-region-is-fresh.md): A marker that enters a region which never loaded is dated now
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks
