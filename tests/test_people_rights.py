@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from conftest import BATON, PATIENCE_S, eventually, lacking
+from known import demand, known
 from test_people import add, admitted, status
 
 
@@ -215,3 +216,10 @@ def test_a_token_ends_by_the_servers_time_whatever_the_gateways_clock_says(
         return abs(listed[1]["person"]["expires_unix_s"] - time.time() - 1800) < PATIENCE_S
 
     eventually(ends_in_half_an_hour, "a while to count from the servers' time")
+
+
+@known("T3321")
+@pytest.mark.parametrize("second", ["units,name\nCar,Bob", "Name,Unit\nBob,Car"])
+def test_a_second_header_makes_nobody_a_commander(people, second):
+    people.load(f"name,units\nAnn,Bus\n{second}\n")
+    demand(set(people.listed()) <= {"Ann", "Bob"}, people.listed())

@@ -12,13 +12,13 @@ open at format 10.
 
 Format 12 has been through the first of four passes over the bugs of `91fc6f47`. Bugs numbered from 3000 are of this pass.
 
-**Open losses.** A killed program's late write from another machine (G1123, G1800): its rule is [modelled](../order-of-writes.md), and not built. That rule also closes B3151 and B3652.
+**Open losses.** A killed program's late write from another machine (G1123, G1800): its rule is [modelled](../order-of-writes.md), and not built. That rule also closes B3151 and B3652. A named recorder can still sign for ticks that it lacks (R3314, R3315), and a TAK bridge's restart undoes retirements (B3320). Each has a proposed fix.
 
-**Open wrong answers.** The report (R3600 to R3607), SUMO (B3622 to B3630), health (T3614, M3615, M3618, M3619), times and input (T3610, T3611, T3613, M3617, G3650), the map (B3634 to B3647), G3651, G3822, B3162 and G3159.
+**Open wrong answers.** The report (R3600 to R3607), SUMO (B3622 to B3630), health (G3317, T3614, M3615, M3618, M3619), times and input (T3610, T3611, T3613, M3617, G3650), the map (B3634 to B3647), G3651, G3822, B3318, B3319, T3321, B3162 and G3159.
 
-**Open halts and crashes.** G3804, K44, M717, M3616, R3609, T3612, G3312, G3633, K45, K51, O30, R713, and the liar's R30 and O83.
+**Open halts and crashes.** G3804, G3322, K44, M717, M3616, R3609, T3612, G3312, G3633, K45, K51, O30, R713, and the liar's R30 and O83.
 
-**What testers found.** Three testers of `91fc6f47` found 18 bugs. Five testers of the fixes found 24 more, of which over half came of the fixes. So each fix below is suspect until a tester has failed to break it.
+**What testers found.** Three testers of `91fc6f47` found 18 bugs. Five testers of the fixes found 24 more, of which over half came of the fixes. Two testers of the second fixes found seven more, which are all open: R3314, R3315, B3318 to B3320, T3321 and G3322. So each fix below is suspect until a tester has failed to break it. None has run C3450, G3801 or G3802.
 
 **Left over, and in no file of its own.**
 
@@ -32,6 +32,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - G303's backlog test passes any failure that does not say "unanswered". Seed 1000000010335000451 fails by a needless handover, as at `91fc6f47`, and was not traced.
 - The audit did not notice that a `Waiting` event, from refused to held, was left out of a history. That was seen once, in another history than its own tests use.
 - Tests were not seen to fail without their fixes for G3201, G3211 to G3213, G3800 to G3803, G3154, G2021 and G1030. L3055 and G3261 have no test. The new planted bugs fit, and nearly none has been run.
+- On unscripted seeds, the judge never checks that a newcomer's clock runs. It should, from a deadline after it is seated.
 - The model of the order of writes has had no second reader.
 - The product has grown by about 5,000 lines. Building that model is to delete about 900.
 
@@ -42,6 +43,9 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event
 - [B3151](B3151-the-bridge-erased-confirmed-tags.md): The TAK bridge erased tags that people had had confirmed
 - [B3162](B3162-an-erased-shape-stayed-on-phones.md): An erased shape stayed on phones for good
+- [B3318](B3318-a-branch-misses-a-later-name.md): A branch never gets a TAK callsign or kind that changed after it parted
+- [B3319](B3319-a-marker-placed-again-keeps-its-old-kind.md): A marker that is deleted and placed again in a pause keeps its old name and kind after a restart
+- [B3320](B3320-a-restart-undoes-a-retirement.md): A TAK bridge's restart brings back markers that staff have retired
 - [B3622](B3622-a-saved-state-gives-other-traffic.md): `--load-state` gives other traffic, and is not refused
 - [B3623](B3623-a-rebuilt-network-ignores-a-closure.md): A closure is silently ignored after SUMO's network is rebuilt
 - [B3624](B3624-a-branch-forgets-closures.md): A branch forgets SUMO's past closures
@@ -69,6 +73,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [B3648](B3648-following-outlives-an-entity.md): Following outlives a retired entity
 - [B3649](B3649-misleading-words-on-the-map.md): Four of the map's labels mislead
 - [B3652](B3652-a-redraw-replaces-a-change-in-its-round-trip.md): A redraw on the map replaces a change that is made in its round trip
+- [C3316](C3316-a-second-rejoin-takes-minutes.md): Beside a liar, a server's second rejoin in one pause takes minutes
 - [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
 - [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions
 - [G303](G303-a-backlog-on-a-tiny-budget.md): On a tiny budget, a backlog for entities that keep crossing drains too slowly
@@ -81,6 +86,8 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [G1800](G1800-a-killed-caller-undid-the-next.md): The last write of a killed program undid one of the next
 - [G3159](G3159-an-expired-token-on-a-slow-clock.md): An expired token commanded through a gateway whose clock was slow
 - [G3312](G3312-an-entity-that-passed-a-halted-region.md): A gateway cannot command an entity that has passed through a region which has since halted
+- [G3317](G3317-a-full-link-is-called-unreachable.md): A server whose answer waits behind a full link is called unreachable
+- [G3322](G3322-a-rush-of-watches-ends-old-ones.md): Short of memory, a rush of new watches ends the running ones
 - [G3352](G3352-cut-off-crews-locked-out-others.md): Crews in a cut-off area locked out crews elsewhere
 - [G3632](G3632-a-drawing-in-a-pause-has-the-wrong-error.md): Python's drawings in a pause raise the wrong error
 - [G3633](G3633-ctrl-c-hangs-a-connection.md): A Ctrl-C in `send` can hang a Python connection for good
@@ -145,6 +152,8 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
 - [R1263](R1263-no-heir-for-an-expelled-agency.md): A second branch asks an expelled agency to name its heir
 - [R1870](R1870-a-halted-region-slows-a-start.md): A region that has long been halted makes its server's start slow
+- [R3314](R3314-a-late-from-skips-unrecorded-ticks.md): A named recorder with `--from` skips unrecorded ticks, if its folder has older ones
+- [R3315](R3315-a-hole-is-signed-for-beside-another-recorder.md): Beside a second named recorder, one still signs over a hole
 - [R3600](R3600-riders-are-removed-where-they-boarded.md): Riders who are removed with their bus are counted where they boarded
 - [R3601](R3601-a-report-ends-at-a-halt.md): A report silently ends where one region halted
 - [R3602](R3602-the-timeline-drops-an-evacuation.md): The timeline drops an order to evacuate
@@ -155,6 +164,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [R3608](R3608-a-slow-recorder-starves-regions.md): A recorder that is short of CPU starves some regions
 - [R3609](R3609-a-catch-up-outruns-recorders.md): A catch-up outruns dead recorders, and can fill the disks
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough
+- [T3321](T3321-a-second-header-makes-commanders.md): A second header with swapped columns or an alias is read as people
 - [T3610](T3610-cues-swap-when-a-clock-is-mended.md): Two cues are played in reverse once a clock is put right
 - [T3611](T3611-a-wait-counts-from-a-wrong-clock.md): `--at +20s` counts from the machine's own clock
 - [T3612](T3612-services-die-in-a-branch.md): The gateway's and the recorder's services cannot start in a branch
@@ -384,6 +394,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [F1100](F1100-an-amendment-refused-for-one-handshake.md): An amendment was refused because one handshake had failed
 - [F1102](F1102-a-test-took-an-interruptions-first-tick-for-final.md): A test took the first tick that an interruption named for its last
 - [F1381](F1381-the-firewall-locked-out-a-member.md): The firewall locked out a member when DNS failed, or for a card's spelling
+- [F3323](F3323-a-players-test-raced-its-servers.md): A test of the player raced its servers' start
 - [G1](G1-outage-command.md): A command from a long outage undid a later one
 - [G2](G2-expired-row.md): `baton inject` played an expired row after a later one
 - [G3](G3-row-overtakes.md): A late `baton inject` let a row overtake one that names `@1`

@@ -453,6 +453,22 @@ fn a_recorder_with_a_late_from_neither_skips_nor_signs_for_ticks_that_no_recordi
 #[test]
 fn a_named_recorder_fetches_the_ticks_between_its_own_and_those_that_were_copied_in() {
     let (shell, _up, late) = long_after_its_recorder();
+    assert_eq!(gaps_after_joining_a_spare(&shell, late), (json!([]), true));
+}
+
+#[test]
+#[should_panic(expected = "known issue R3315")]
+fn a_named_recorder_fetches_those_ticks_though_another_has_signed_for_them() {
+    let (shell, _up, late) = long_after_its_recorder();
+    let _theirs = shell.start("record theirs --agency agency-1");
+    let signed = || shell.json("recorders")["recorders"][1]["tick"].as_u64();
+    eventually(|| signed().filter(|it| *it > late + 100));
+    assert_eq!(gaps_after_joining_a_spare(&shell, late), (json!([]), true), "known issue R3315");
+}
+
+/// Those of `kept`, once it has been given the parts of a spare that began late, and has signed beyond them.
+/// And whether it then ends well, and passes its audit.
+fn gaps_after_joining_a_spare(shell: &Shell, late: u64) -> (serde_json::Value, bool) {
     shell.ok(&format!("record spare --unnamed --from {late} --until {}", late + 100));
     for file in fs::read_dir(shell.path("spare")).unwrap().map(Result::unwrap) {
         if file.file_name().to_string_lossy().ends_with(".part") {
@@ -461,6 +477,33 @@ fn a_named_recorder_fetches_the_ticks_between_its_own_and_those_that_were_copied
     }
     let again = shell.start("record kept");
     eventually(|| shell.json("recorders")["recorders"][0]["tick"].as_u64().filter(|it| *it > late));
-    assert!(again.end("TERM").success());
-    assert_eq!(shell.json("audit kept")["gaps"], json!([]));
+    let has_ended_well = again.end("TERM").success();
+    let audit = shell.run("audit kept --json");
+    (audit.json()["gaps"].take(), has_ended_well && audit.code == Some(0))
+}
+
+#[test]
+#[should_panic(expected = "known issue R3314")]
+fn a_named_recorder_with_a_late_from_skips_no_unrecorded_tick_though_its_folder_has_older_ones() {
+    let mut shell = owing_few_ticks("--grid 1x1 --population 10 --lease 20");
+    shell.variables.extend([("BATON_HISTORY_MIB", "0".to_string())]);
+    let (_up, theirs) = (shell.up(".").0, shell.start("record theirs --agency agency-1"));
+    await_named(&shell, 1);
+    let old = shell.start("record ours --unnamed --until 20");
+    shell.ok("clock start --speed 10");
+    await_recorded(&shell, "ours", 15);
+    drop(old);
+    let has_trimmed = |server| oldest_checkpoint(&shell, server) > Some(100);
+    await_full_segments_until(&shell, has_trimmed);
+    assert!(theirs.end("TERM").success());
+    let tick = || shell.json("clock")["tick"].as_u64().unwrap();
+    let late = tick() + 1_000;
+    eventually(|| (tick() > late).then_some(()));
+    let ours = shell.start(&format!("record ours --from {late}"));
+    let signed = || shell.json("recorders")["recorders"][1]["tick"].as_u64();
+    eventually(|| signed().filter(|it| *it > late));
+    ours.end("TERM");
+    let gaps = shell.run("audit ours --with theirs --json").json()["gaps"].take();
+    assert!(gaps.is_array());
+    assert_eq!(gaps, json!([]), "known issue R3314");
 }
