@@ -238,3 +238,8 @@ It had 89 million handoffs, 118 million commands and 300 million reports. The ju
 
 The last groups were those that the split had cut off, or their neighbours. **One gateway of 8 cores cannot show this world to 500 pages that look everywhere.** Following their third of it takes about three cores, and drawing gets too little of the rest.
 It takes servers that send tiles, or several gateways.
+
+## A ninth question
+
+What does a hop really take between two loaded machines, and do previews and an earlier timetable gain there, where packets are dear? One machine has no tunnels, and its rig charges nothing for a packet.
+Two ninths of the world answer that: 176 servers on 8 machines, each with its full-size load, four drivers and a judge. The same cluster then times each change by itself.

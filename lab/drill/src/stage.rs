@@ -28,6 +28,9 @@ use crate::{
 
 const PATCHES_PER_SERVER_MAX: u16 = 16;
 
+/// How long the council has, after a scenario's faults, to sit again before the world is interrupted.
+const RECOVERY_S: u32 = 15;
+
 /// All of a world but when it starts and where its servers listen.
 pub struct Draft {
     scenario: Scenario,
@@ -116,8 +119,12 @@ impl Draft {
             address,
         };
         // A scenario's outages are caught up with, since it has no operator to choose otherwise.
-        let [outage_s, lease_s] = [setting.limits.outage_s, setting.limits.lease_s]
-            .map(|seconds| seconds.saturating_add(scenario.timed().end.as_secs() as u32));
+        // Where its faults are short, the lease is renewed as often as in a real world.
+        let faults = scenario.faults.iter().map(|it| scenario.span(it.at_s, it.for_s));
+        let faults: Duration = faults.map(|it| it.end.saturating_sub(it.start)).sum();
+        let least_s = Limits::default().outage_s.max(faults.as_secs() as u32 + RECOVERY_S);
+        let [outage_s, lease_s] =
+            [setting.limits.outage_s, setting.limits.lease_s].map(|seconds| seconds.max(least_s));
         let world = Arc::new(World::new(Charter {
             format: FORMAT,
             name: scenario.name.clone(),
