@@ -49,6 +49,16 @@ fn fall_behind(story: &mut Story, blocks: u32) {
     }
 }
 
+/// Whether `A` says so to a seat that gives it notice. It says it once in a second.
+fn is_late(story: &mut Story) -> bool {
+    let said = |story: &Story| {
+        story[A].told(story.server_of(EAST, 2)).filter(|it| **it == Message::Late).count()
+    };
+    let before = said(story);
+    east::notices([0; 2]).iter().for_each(|notice| story.hear_east([2], notice));
+    said(story) > before
+}
+
 #[test]
 fn a_late_chain_sends_only_certificates_until_it_has_long_been_punctual() {
     let mut story = distant(&PROCESSION);
@@ -58,9 +68,16 @@ fn a_late_chain_sends_only_certificates_until_it_has_long_been_punctual() {
     for height in late..late + 15 {
         assert_eq!([1, 2].map(|it| sent(&story, it, height)), [vec![CERTIFICATE], vec![]]);
     }
-    assert!(!story[A].replica.hurries());
+    assert!(is_late(&mut story));
     story.run_ticks(20);
-    assert!(story[A].replica.hurries());
+    assert!(!is_late(&mut story));
+}
+
+#[test]
+fn a_late_chain_still_sends_previews() {
+    let mut story = distant(&PROCESSION);
+    fall_behind(&mut story, 5);
+    assert!(is_late(&mut story) && story[A].replica.sends_previews());
 }
 
 #[test]
@@ -199,5 +216,5 @@ fn blocks_without_ticks_do_not_make_a_paused_chain_late() {
         }
         story.run_until(|story| story[A].height() == height);
     }
-    assert!(story[A].replica.hurries());
+    assert!(!is_late(&mut story));
 }

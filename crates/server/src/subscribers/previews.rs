@@ -89,7 +89,7 @@ impl Previews {
     pub fn on_vote(&mut self, signed: &SignedVote, crew: &Crew) {
         let Vote { region: anchor, height, round, kind, value, .. } = signed.vote;
         let is_followed = self.followers.get(&anchor).is_some_and(|links| !links.is_empty());
-        let Some(value) = value.filter(|_| is_followed && crew.hurries()) else { return };
+        let Some(value) = value.filter(|_| is_followed && crew.sends_previews()) else { return };
         let is_new = self.passed_on.get(&anchor).is_none_or(|last| *last < (height, round));
         match kind {
             VoteKind::Prevote => {}
