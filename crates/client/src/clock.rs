@@ -103,6 +103,7 @@ struct Source {
 pub(crate) struct Clock {
     world: Arc<World>,
     pub agreement: Agreement,
+    pub entry_sources: EntrySources,
     /// No server's question is due before this.
     pub next_poll: Moment,
     /// Each set of servers that runs a region, once.
@@ -127,6 +128,7 @@ impl Clock {
             groups: world.edition().groups().map(<[_]>::to_vec).collect(),
             sources: vec![Source::default(); world.edition().servers().len()],
             agreement: Agreement::new(world.clone()),
+            entry_sources: EntrySources::default(),
             next_poll: Moment(0),
             has_new_samples: false,
             bounds: None,

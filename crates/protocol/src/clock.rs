@@ -2,7 +2,7 @@
 //!
 //! Agencies sign a `motion`, and the `council` decides it in an `entry`. Each entry holds the whole
 //! state of the clock, so the newest is all that anyone needs. A `frontier` tells the council how far
-//! the regions have got, and `state` is what a server or a client goes by.
+//! the regions have got, and `state` is what a server or a client goes by. `spread` gets an entry to them.
 
 mod annex;
 mod certified;
@@ -13,6 +13,7 @@ mod frontier;
 mod lease;
 mod motion;
 mod signatures;
+mod spread;
 mod standing_order;
 mod state;
 mod testimony;
@@ -27,6 +28,7 @@ pub use self::{
     lease::Lease,
     motion::{ClockMotion, SignedMotion},
     signatures::Signatures,
+    spread::{ENTRY_AWAITED, EntrySources, LEASE_MARGIN_US, Rank},
     standing_order::StandingOrder,
     state::ClockState,
     testimony::{Attested, Overruns, Sightings, Testimony},

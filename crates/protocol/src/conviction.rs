@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Edition, EditionId, Evidence, RegionId, ServerId, World};
 
-/// The most proofs in one agenda. The rest wait for the next entry, which follows at once.
-pub const CHARGES_MAX: usize = 8;
+/// The most proofs in one agenda. The rest wait for the next entry, which follows soon.
+pub const CHARGES_MAX: usize = 32;
 /// What they may take together. Any one proof fits, and so does a record of nine thousand convicts.
 pub const CONVICTIONS_BYTES_MAX: usize = 64 << 10;
 

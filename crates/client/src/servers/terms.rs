@@ -29,7 +29,7 @@ pub(super) enum Question {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stream {
     Blocks(RegionId),
-    /// Every client is told of each new entry.
+    /// Any client may be told of each new entry.
     Clock,
 }
 

@@ -94,13 +94,14 @@ impl Docket {
         let (moved_us, _) = chamber.sightings.proof(chamber.world);
         let is_urgent = self.motion.is_some()
             || self.bills.to_enact(chamber).is_some()
-            || !chamber.charges.is_empty()
             || furthest.is_some_and(moves_clock)
             || (is_interrupted && entry.reached_by(moved_us) > entry.reached)
             || (entry.time_us < entry.catch_up_us && entry.catch_up_us <= unix_us)
             || self.next_edition(chamber) != entry.next_edition;
-        // A liar can ask to rejoin or for an entry for ever, and each entry goes to every server.
+        // A liar can ask to rejoin or for an entry for ever, and each entry goes to every server. Proofs
+        // come a few at a time, and the liars' mates have them already.
         let is_asked = self.rejoins().next().is_some()
+            || !chamber.charges.is_empty()
             || self.awaited_after == Some(entry.rank())
             || entry.annex.recorders.awaits_header();
         is_urgent.then_some(BETWEEN_ENTRIES).or(is_asked.then_some(BETWEEN_REJOINS))

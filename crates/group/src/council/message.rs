@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use baton_protocol::{
     Absence, Agenda, Bill, Certificate, CertifiedEntry, ClockEntry, Commit, EditionId, Frontier,
-    Hash, Hashed, Height, Overruns, Seal, Seat, ServerId, Sightings, SignedMotion, SignedVote,
-    Tick, Vote,
+    Hash, Hashed, Overruns, Rank, Seal, Seat, ServerId, Sightings, SignedMotion, SignedVote, Tick,
+    Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -13,9 +13,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockNews {
     /// The [`ClockEntry::rank`] of the sender's entry.
-    pub holds: (EditionId, Height),
-    /// That entry, unless the receiver has said that it holds it.
+    pub holds: Rank,
+    /// Its [`ClockEntry::gist`] and [`ClockEntry::runs_low_us`].
+    pub gist: Hash,
+    pub runs_low_us: i64,
+    /// That entry, if the receiver lacks it, and has asked for it or cannot wait.
     pub entry: Option<Arc<CertifiedEntry>>,
+    /// Whether the receiver is to send its own.
+    pub wants_entry: bool,
     /// The latest tick that the sender knows any region to have reached.
     pub furthest: Tick,
     /// The proof of that, if the council needs it and the receiver lacks it.

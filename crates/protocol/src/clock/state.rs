@@ -19,9 +19,9 @@ pub struct ClockState {
 }
 
 impl ClockState {
-    /// `None` for the default.
+    /// It stays the same through entries of one [gist](ClockEntry::gist). `None` for the default.
     pub fn digest(&self) -> Option<Hash> {
-        let said = (self.certified.as_ref().map(|it| it.entry.hash()), self.interrupted_at);
+        let said = (self.certified.as_ref().map(|it| it.entry.gist()), self.interrupted_at);
         (said != (None, None)).then(|| Hash::of(Domain::ClockState, &said))
     }
 

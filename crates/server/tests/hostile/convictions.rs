@@ -175,12 +175,14 @@ fn a_failed_leaders_regions_go_to_all_its_mates() {
 }
 
 #[test]
-fn a_proof_goes_to_the_liars_mates_at_once_and_to_other_servers_with_a_heartbeat() {
+fn a_proof_goes_to_the_liars_mates_at_once_and_its_conviction_to_other_servers_in_an_entry() {
     let mut group = Group::new(three_in_a_row());
     let knows = |group: &Group, server| !group.node(server).status().evidence.is_empty();
     expose(&mut group, 0, (1, 2));
     group.testnet.run_for(std::time::Duration::from_millis(1), |_, _, _| {});
     assert!(knows(&group, 3) && !knows(&group, 4));
-    group.run(4);
-    assert!(knows(&group, 4));
+    group.run(10);
+    let (world, clock) = (&group.fixture.world, group.node(4).clock());
+    let logged = clock.entry(world).annex.convictions.standing(world);
+    assert_eq!(Vec::from_iter(logged.map(|it| it.server)), [ServerId(0)]);
 }

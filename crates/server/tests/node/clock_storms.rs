@@ -14,10 +14,10 @@ use baton_protocol::ClockChange::*;
 use crate::{cluster::*, crews::*};
 
 /// The same seed always gives the same story.
-struct Dice(Hash);
+pub struct Dice(pub Hash);
 
 impl Dice {
-    fn below(&mut self, n: usize) -> usize {
+    pub fn below(&mut self, n: usize) -> usize {
         self.0 = Hash(*blake3::hash(&self.0.0).as_bytes());
         usize::from(u16::from_le_bytes([self.0.0[0], self.0.0[1]])) % n
     }

@@ -74,7 +74,7 @@ impl Crews {
         crews
     }
 
-    fn in_a_row(agencies: u8, regions: u8, adjust: impl FnOnce(&mut Charter)) -> Self {
+    pub fn in_a_row(agencies: u8, regions: u8, adjust: impl FnOnce(&mut Charter)) -> Self {
         let keys = |first: u8, count| (first..first + count).map(|n| SecretKey::from_seed([n; 32]));
         let [server_keys, agency_keys] =
             [keys(0, 4 * regions), keys(100, agencies)].map(Vec::from_iter);

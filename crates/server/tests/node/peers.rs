@@ -158,9 +158,9 @@ fn a_server_dials_its_mates_and_its_regions_neighbours() {
     assert_eq!(cluster.me().peers(), [0, 1, 2, 4, 5, 6, 7].map(ServerId));
 }
 
-/// A liar can make any number of proofs against itself, and each would go to every contact.
+/// A liar can make any number of proofs against itself, and each would go to every mate.
 #[test]
-fn the_first_proof_against_a_liar_is_passed_to_every_contact_and_later_ones_are_not() {
+fn the_first_proof_against_a_liar_is_passed_to_its_mates_and_later_ones_are_not() {
     let mut cluster = Cluster::new();
     let passed_on = [HOME, EDGE].map(|region| {
         let first = Vote { region, ..vote(&cluster).vote };
@@ -168,9 +168,15 @@ fn the_first_proof_against_a_liar_is_passed_to_every_contact_and_later_ones_are_
         let pair = votes.map(|vote| cluster.fixture.sign(Seat(2), vote));
         let frame = frame_of(HOME, Message::Evidence(Evidence::Equivocation(pair.into())));
         cluster.deliver(LinkEvent::Frame(Link::Server(ServerId(1)), frame.into()));
-        // One that is not the liar's mate is told with the next heartbeat.
-        let sent = cluster.run_ms(600).messages(NEIGHBOUR);
-        sent.iter().filter(|message| matches!(message, Message::Evidence(_))).count()
+        let runs = [cluster.run_ms(1), cluster.run_ms(599)];
+        let count = |run: usize, to| {
+            runs[run].messages(to).iter().filter(|it| matches!(it, Message::Evidence(_))).count()
+        };
+        // One that is not the liar's mate is told by the council's entry.
+        let (world, neighbour) = (&cluster.fixture.world, &cluster.testnet.machines[4].node);
+        assert_eq!(neighbour.clock().entry(world).annex.convictions.standing(world).count(), 1);
+        assert_eq!(count(0, NEIGHBOUR) + count(1, NEIGHBOUR), 0);
+        count(0, ServerId(0)) + if region == EDGE { count(1, ServerId(0)) } else { 0 }
     });
     assert_eq!(passed_on, [1, 0]);
 }

@@ -85,9 +85,9 @@ impl ClientService {
             Request::Draft(draft) => self.drafts.keep(now, &services.world, agency, draft),
             Request::Petition(petition) => self.petitions.keep(agency, petition),
             Request::Time { asked_us } => {
-                let clock = control.audience().greet(link, out);
+                let (clock, holds) = control.audience().greet(link, out);
                 if let Some(unix_us) = crews.unix_us(now) {
-                    out.send(link, &encode(&Response::Time { asked_us, unix_us, clock }));
+                    out.send(link, &encode(&Response::Time { asked_us, unix_us, clock, holds }));
                 }
             }
             question => return Some(question),

@@ -1,23 +1,33 @@
 //! Spreads the proof that a server has lied, so that no group lets the liar lead.
 //!
 //! The liar's mates need it at once. But its other groups may share no server with the one that
-//! caught it, so every server also passes the first proof against each liar to all its other
-//! contacts. That goes at a steady pace, because a whole agency's servers may be caught together.
-//! It repeats the proof to a contact that reconnects, which may have missed it or lost its disk.
-//! The council logs the conviction, and its entries tell every server of it from then on.
+//! caught it. So the council's seats are shown it too, at a steady pace, because a whole agency's servers
+//! may be caught together. They log the conviction, and their entries tell every server of it. Only if that
+//! does not happen does each server pass the proof to all its contacts.
+//! It is repeated to a mate of the liar that reconnects, which may have missed it or lost its disk.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
 
-use crate::{node::services::Services, tuning::PROOFS_PER_HEARTBEAT};
+use crate::{
+    node::services::Services,
+    tuning::{CONVICTION_AWAITED, PROOF_REPEATED_EVERY, PROOFS_PER_HEARTBEAT},
+};
 
 #[derive(Default)]
 pub(super) struct ProofGossip {
-    /// The proofs that can wait: whom each is against, and whom it is for. A contact is here at most
-    /// once for each liar.
-    untold: VecDeque<(ServerId, ServerId)>,
+    /// The liars that we can prove and the council has yet to log.
+    unlogged: BTreeMap<ServerId, Case>,
+    next_reminder: Moment,
+}
+
+struct Case {
+    /// When all contacts are to be told, unless they have been.
+    overdue_at: Option<Moment>,
+    next_repeat: Moment,
+    untold: VecDeque<ServerId>,
 }
 
 impl ProofGossip {
@@ -39,40 +49,73 @@ impl ProofGossip {
         let guilty = evidence.standing_offences(&world).into_iter().map(|it| it.server);
         let liars = Vec::from_iter(guilty.filter(|it| services.peers.convict(*it)));
         let mates = Vec::from_iter(liars.iter().map(|liar| world.edition().mates_of(*liar)));
-        for &contact in contacts {
-            if mates.iter().any(|mates| mates.contains(&contact)) {
-                show(services, contact, evidence.clone());
-            } else {
-                self.untold.extend(liars.iter().map(|liar| (*liar, contact)));
-            }
+        for &contact in contacts.iter().filter(|it| mates.iter().any(|mates| mates.contains(it))) {
+            show(services, contact, evidence.clone());
         }
         true
     }
 
-    /// Sends the next few proofs that can wait. When there are none, it shows each mate that has lied
+    /// Sends the next few proofs that the council has yet to log. It also shows each mate that has lied
     /// the proof against it, in case it has since been repaired. One that took itself for a clean seat
-    /// would pass over the other liars in vain. It shows the council too, until that has logged it.
+    /// would pass over the other liars in vain.
     pub fn spread(
         &mut self,
+        now: Moment,
         services: &mut Services,
         contacts: &BTreeSet<ServerId>,
         entry: &ClockEntry,
     ) {
-        if self.untold.is_empty() {
-            let Services { world, peers, .. } = &*services;
-            let seats = entry.council(world).servers().iter().filter(|it| contacts.contains(it));
-            for liar in peers.mates().filter(|mate| peers.is_convicted(*mate)) {
-                self.untold.push_back((liar, liar));
-                if entry.annex.convictions.standing(world).all(|it| it.server != liar) {
-                    self.untold.extend(seats.clone().map(|seat| (liar, *seat)));
-                }
-            }
+        self.review_cases(now, services, contacts, entry);
+        // The liars take turns, so that each is soon known to some seat.
+        let mut due = Vec::new();
+        while due.len() < PROOFS_PER_HEARTBEAT
+            && let Some((liar, case)) = (self.unlogged.iter_mut())
+                .filter(|(_, case)| !case.untold.is_empty())
+                .min_by_key(|(liar, case)| (case.next_repeat, liar.0.wrapping_sub(services.me.0)))
+        {
+            case.next_repeat = now + PROOF_REPEATED_EVERY;
+            due.extend(case.untold.pop_front().map(|contact| (*liar, contact)));
         }
-        let count = self.untold.len().min(PROOFS_PER_HEARTBEAT);
-        for (liar, contact) in Vec::from_iter(self.untold.drain(..count)) {
+        if now >= self.next_reminder {
+            self.next_reminder = now + PROOF_REPEATED_EVERY;
+            let peers = &services.peers;
+            due.extend(peers.mates().filter(|it| peers.is_convicted(*it)).map(|it| (it, it)));
+        }
+        for (liar, contact) in due {
             if let Some(evidence) = services.store.proofs.against(&services.world, liar).cloned() {
                 show(services, contact, evidence);
             }
+        }
+    }
+
+    fn review_cases(
+        &mut self,
+        now: Moment,
+        Services { world, me, store, .. }: &Services,
+        contacts: &BTreeSet<ServerId>,
+        entry: &ClockEntry,
+    ) {
+        let proven = store.proofs.evidence().flat_map(|it| it.standing_offences(world));
+        let unlogged = proven.filter(|it| entry.annex.convictions.lacks(it, world.edition()));
+        let liars = BTreeSet::from_iter(unlogged.map(|it| it.server));
+        self.unlogged.retain(|liar, _| liars.contains(liar));
+        for liar in liars {
+            let case = self.unlogged.entry(liar).or_insert_with(|| Case {
+                overdue_at: Some(now + CONVICTION_AWAITED),
+                next_repeat: Moment(0),
+                untold: VecDeque::new(),
+            });
+            if case.overdue_at.take_if(|at| *at <= now).is_some() {
+                case.untold = contacts.iter().copied().collect();
+            } else if case.untold.is_empty() && case.next_repeat <= now {
+                let seats = entry.council(world).servers().iter().copied();
+                case.untold = seats.filter(|it| contacts.contains(it)).collect();
+            } else {
+                continue;
+            }
+            // Servers begin with different ones, so that none is sent all proofs at once.
+            let first = me.index().checked_rem(case.untold.len());
+            case.untold.rotate_left(first.unwrap_or(0));
         }
     }
 }

@@ -120,8 +120,8 @@ impl Control {
         self.council.bring(convictions::review(services, self.clock.entry()));
     }
 
-    pub fn spread_proofs(&mut self, services: &mut Services) {
-        self.proofs.spread(services, self.members.contacts(), self.clock.entry());
+    pub fn spread_proofs(&mut self, now: Moment, services: &mut Services) {
+        self.proofs.spread(now, services, self.members.contacts(), self.clock.entry());
     }
 
     /// Makes durable any amendment or closing that is new since the last call. Unless there is none, the
@@ -208,7 +208,7 @@ impl Control {
         from: ServerId,
         news: ClockNews,
     ) -> Result<(), ProofError> {
-        self.clock.gossip.on_news(from, &news);
+        self.clock.on_news(from, &news);
         // The entry comes first, since it says whether the frontier counts.
         if let Some(certified) = news.entry.filter(|it| it.entry.rank() > self.clock.entry().rank())
         {
