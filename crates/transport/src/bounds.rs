@@ -9,9 +9,11 @@ use crate::pace::Flow;
 /// Links are checked for timeouts this often. The timeouts count sweeps and not time, so a pause of
 /// our own, however long, is one sweep and is never blamed on a peer.
 pub const SWEEP: Duration = Duration::from_millis(250);
-/// A link on which we have sent nothing for this many sweeps gets a keepalive.
+/// A link on which we have sent nothing for this many sweeps since a frame gets a keepalive.
 pub const IDLE_SWEEPS: u32 = 2;
-/// A link on which we have heard nothing for this many sweeps is closed. After a partition, TCP
+/// The same since a keepalive. See `liveness.rs`.
+pub const REST_SWEEPS: u32 = 8;
+/// A link on which we have heard nothing for this many sweeps since a frame is closed. After a partition, TCP
 /// would back off for far longer than a new connection takes.
 pub const SILENT_SWEEPS: u32 = 9;
 const _: () = assert!(SILENT_SWEEPS > 4 * IDLE_SWEEPS);
@@ -22,9 +24,7 @@ pub const BUSY_MAX: Duration = Duration::from_secs(60);
 /// A connection for bulk is given longer, since it is the first to suffer on a full link, and the one
 /// for votes already watches for a partition.
 pub const BULK_SILENT_SWEEPS: u32 = 40;
-/// So it needs fewer keepalives.
-pub const BULK_IDLE_SWEEPS: u32 = 8;
-const _: () = assert!(BULK_SILENT_SWEEPS > 4 * BULK_IDLE_SWEEPS);
+const _: () = assert!(BULK_SILENT_SWEEPS > 4 * REST_SWEEPS);
 /// A server that seldom gets a core at all is silent too, and a client that kept hanging up on it would never
 /// be served. So a client doubles its patience with each link that falls silent, up to this.
 pub const SILENT_SWEEPS_MAX: u32 = 16 * SILENT_SWEEPS;
@@ -52,6 +52,7 @@ pub const READING_PATIENCE: Duration = Duration::from_millis(15);
 pub const HANDSHAKE_SWEEPS: u32 = 5;
 pub const HANDSHAKE_SWEEPS_MAX: u32 = 20;
 
+/// The least wait before dialling again. `retries.rs` says when it is longer.
 pub const REDIAL: Duration = Duration::from_millis(75);
 /// The wait before dialling again after a wrong key, world, format or host name. Those will not
 /// mend soon, and each try costs real work.
@@ -68,7 +69,7 @@ pub const ACCEPT_QUEUE: i32 = 512;
 /// the oldest is closed.
 pub const STRANGERS_MAX: usize = 512;
 /// The most links of one agency's clients, and also the most handshakes. Even an idle link costs
-/// four keepalives a second.
+/// a keepalive a second.
 pub const AGENCY_CONNECTIONS_MAX: usize = 256;
 /// The open files that strangers and clients must leave, whatever the process's limit: for the disk
 /// and the like, and for the connections and lookups of each peer.

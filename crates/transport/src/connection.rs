@@ -17,6 +17,7 @@ use crate::{
     format,
     frames::{Inbox, KEEPALIVE, Outbox, Oversize},
     knock::{Knock, begins_a_knock},
+    liveness::{Due, Limits, Liveness},
     rate_limit::{Payer, Place},
     records::Records,
     socket::read_timed,
@@ -145,15 +146,10 @@ pub struct Connection {
     readable: bool,
     writable: bool,
     hung_up: bool,
-    /// Whether anything has been read from it: ever, and since the last sweep.
+    /// Whether anything has been read from it.
     began: bool,
-    heard: bool,
-    idle_sweeps: u32,
-    /// Sweeps since we last heard from the other end or, until the link is up, since the connection
-    /// began.
-    silent_sweeps: u32,
-    /// Sweeps since the link came up, or a keepalive was last late.
-    steady_sweeps: u32,
+    age_sweeps: u32,
+    pub liveness: Liveness,
 }
 
 impl Connection {
@@ -193,10 +189,8 @@ impl Connection {
             writable: false,
             hung_up: false,
             began: false,
-            heard: false,
-            idle_sweeps: 0,
-            silent_sweeps: 0,
-            steady_sweeps: 0,
+            age_sweeps: 0,
+            liveness: Liveness::default(),
         }
     }
 
@@ -211,7 +205,7 @@ impl Connection {
 
     /// Whether it is a caller that has gone, or will have before its handshake could end.
     pub fn has_waited_in_vain(&self) -> bool {
-        let is_late = self.silent_sweeps + bounds::HANDSHAKE_SWEEPS >= bounds::HANDSHAKE_SWEEPS_MAX;
+        let is_late = self.age_sweeps + bounds::HANDSHAKE_SWEEPS >= bounds::HANDSHAKE_SWEEPS_MAX;
         matches!(self.phase, Phase::Stranger { caller: Some(Party::Agency(_)) })
             && !self.began
             && (self.hung_up || is_late)
@@ -271,8 +265,10 @@ impl Connection {
         // other end has hung up: no further event will come, so we must read on to see the end of
         // the stream.
         self.readable = count == room.len() || (self.hung_up && count > 0);
-        self.heard |= count > 0;
-        self.began |= count > 0;
+        if count > 0 {
+            self.began = true;
+            self.liveness.note_heard();
+        }
         Ok(&room[..count])
     }
 
@@ -310,6 +306,7 @@ impl Connection {
             let count = bytes.len();
             reader.consume(count);
         }
+        self.liveness.note_received(self.inbox.is_resting());
         if is_astray { Err(Ending::WrongClass) } else { Ok(()) }
     }
 
@@ -333,7 +330,7 @@ impl Connection {
 
     pub fn queue_stamp(&mut self, stamp: Stamp) {
         self.outbox.push_stamp(stamp);
-        self.idle_sweeps = 0;
+        self.liveness.note_stamp_sent();
     }
 
     pub fn backlog(&self) -> usize {
@@ -355,7 +352,7 @@ impl Connection {
 
     pub fn queue(&mut self, frame: &[u8], push: fn(&mut Outbox, &[u8])) {
         push(&mut self.outbox, frame);
-        self.idle_sweeps = 0;
+        self.liveness.note_frame_sent();
     }
 
     /// Marks the connection as a link, and queues a keepalive. That tells whoever dialled that its
@@ -363,7 +360,9 @@ impl Connection {
     pub fn come_up(&mut self, link: Link, payer: Payer, queued: Outbox) {
         (self.phase, self.payer, self.place) = (Phase::Up(link), payer, Place::default());
         self.records.end_handshake();
-        self.silent_sweeps = 0;
+        if queued.len() > 0 {
+            self.liveness.note_frame_sent();
+        }
         // It gets a record of its own, since the other end takes only short ones until it has seen it.
         self.session.writer().write_all(&KEEPALIVE.to_le_bytes()).expect("its buffer has no limit");
         self.outbox = queued;
@@ -379,8 +378,8 @@ impl Connection {
     fn queue_keepalive(&mut self) {
         if self.backlog() == 0 {
             self.outbox.push_keepalive();
+            self.liveness.note_keepalive_sent();
         }
-        self.idle_sweeps = 0;
     }
 
     /// Writes until the socket is full, or all is sent, or `at_most` has been taken from the queue.
@@ -413,11 +412,10 @@ impl Connection {
         Ok(())
     }
 
-    /// A link that is up may be silent for `silent_sweeps_max`, and gets a keepalive after `idle_sweeps_max`.
-    pub fn sweep(&mut self, silent_sweeps_max: u32, idle_sweeps_max: u32) -> Result<(), Ending> {
-        let heard = std::mem::take(&mut self.heard) || self.readable;
+    /// The limits hold once the link is up.
+    pub fn sweep(&mut self, limits: Limits) -> Result<(), Ending> {
         self.inbox.sweep();
-        self.silent_sweeps += 1;
+        self.age_sweeps = self.age_sweeps.saturating_add(1);
         let (patience, ending) = match self.phase {
             Phase::Stranger { .. } => (bounds::HANDSHAKE_SWEEPS_MAX, Ending::SlowHandshake),
             // If even TCP has not connected, give up sooner. A fresh attempt is quicker than the
@@ -426,39 +424,21 @@ impl Connection {
                 (patience_sweeps.min(bounds::SILENT_SWEEPS), Ending::Unreachable)
             }
             Phase::Dialled { patience_sweeps, .. } => (patience_sweeps, Ending::SlowHandshake),
-            Phase::Up(_) => {
-                self.tend(heard, idle_sweeps_max);
-                (silent_sweeps_max, Ending::Silent)
-            }
+            Phase::Up(_) => return self.tend(limits),
         };
-        if self.silent_sweeps < patience { Ok(()) } else { Err(ending) }
+        if self.age_sweeps < patience { Ok(()) } else { Err(ending) }
     }
 
-    /// The limits for the other connection of this one's link, as [`Self::sweep`] takes them. While this one
-    /// shows that the link is alive, the other need only show now and then that it is too.
-    pub fn limits_beside(&self) -> (u32, u32) {
-        let is_heard = self.link().is_some() && self.silent_sweeps + 1 < bounds::SILENT_SWEEPS;
-        let has_sent = self.link().is_some() && self.idle_sweeps == 0 && self.backlog() == 0;
-        (
-            if is_heard { bounds::BULK_SILENT_SWEEPS } else { bounds::SILENT_SWEEPS },
-            if has_sent { bounds::BULK_IDLE_SWEEPS } else { bounds::IDLE_SWEEPS },
-        )
-    }
-
-    pub fn is_steady(&self) -> bool {
-        self.steady_sweeps >= bounds::STEADY_SWEEPS
-    }
-
-    fn tend(&mut self, heard: bool, idle_sweeps_max: u32) {
-        if heard {
-            self.silent_sweeps = 0;
+    fn tend(&mut self, limits: Limits) -> Result<(), Ending> {
+        if self.readable {
+            self.liveness.note_heard();
         }
-        let is_late = self.silent_sweeps > bounds::IDLE_SWEEPS;
-        self.steady_sweeps = if is_late { 0 } else { self.steady_sweeps.saturating_add(1) };
-        self.idle_sweeps += 1;
-        if self.idle_sweeps >= idle_sweeps_max {
-            self.queue_keepalive();
+        match self.liveness.sweep(limits) {
+            Due::Closing => return Err(Ending::Silent),
+            Due::Keepalive => self.queue_keepalive(),
+            Due::Nothing => {}
         }
         self.outbox.trim();
+        Ok(())
     }
 }

@@ -30,6 +30,8 @@ pub struct Dial {
     silent_sweeps: u32,
     /// Whether `Down` has been reported since the link was last up.
     pub reported: bool,
+    /// Whether the last attempt failed without waiting for a timeout.
+    pub was_refused: bool,
     /// Only a client counts it.
     pub overhead: Overhead,
     name: String,
@@ -49,6 +51,7 @@ impl Dial {
             patience_sweeps: bounds::HANDSHAKE_SWEEPS,
             silent_sweeps: bounds::SILENT_SWEEPS,
             reported: false,
+            was_refused: false,
             overhead: Overhead::default(),
             name: name.to_owned(),
             addresses: Vec::from_iter(literal),
@@ -135,6 +138,9 @@ impl Dial {
     }
 
     pub fn failed(&mut self, now: Moment, ending: &Ending) {
+        let is_timeout = matches!(ending, Ending::SlowHandshake | Ending::Unreachable);
+        // A link that was up has no address left untried.
+        self.was_refused = self.untried == 1 && !is_timeout;
         if self.has_untried() {
             self.untried -= 1;
             self.addresses.rotate_left(1);
@@ -146,7 +152,7 @@ impl Dial {
         if matches!(ending, Ending::Unreachable) {
             self.silent_sweeps = bounds::SILENT_SWEEPS;
         }
-        if matches!(ending, Ending::SlowHandshake | Ending::Unreachable) {
+        if is_timeout {
             let longest = bounds::HANDSHAKE_SWEEPS_MAX.max(self.silent_sweeps);
             self.patience_sweeps = (2 * self.patience_sweeps).min(longest);
         }

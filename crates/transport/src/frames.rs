@@ -73,6 +73,8 @@ pub struct Inbox {
     piece_filled: usize,
     /// The newest stamp, and whether nothing has come since.
     stamp: Option<(Stamp, bool)>,
+    /// Whether no part of a frame has come since the last keepalive.
+    is_resting: bool,
 }
 
 impl Inbox {
@@ -91,6 +93,10 @@ impl Inbox {
         self.ordinary.sweeps.max(self.heavy.sweeps)
     }
 
+    pub fn is_resting(&self) -> bool {
+        self.is_resting
+    }
+
     pub fn take_stamp(&mut self) -> Option<(Stamp, bool)> {
         self.stamp.take()
     }
@@ -104,6 +110,7 @@ impl Inbox {
         loop {
             self.stamp.iter_mut().for_each(|(_, is_last)| *is_last &= bytes.is_empty());
             let Some(prefix) = self.ordinary.prefix(&mut bytes) else { return Ok(()) };
+            self.is_resting = prefix == KEEPALIVE || (self.is_resting && prefix == STAMP);
             if prefix == KEEPALIVE {
                 self.ordinary.prefix_filled = 0;
             } else if let Some(length @ ..=PIECE_BYTES_MAX) = prefix.checked_sub(PIECE) {

@@ -39,12 +39,14 @@ mod knock;
 mod knock_filter;
 mod lateness;
 mod listener;
+mod liveness;
 mod meter;
 mod overhead;
 mod pace;
 mod passive_links;
 mod rate_limit;
 mod records;
+mod retries;
 mod socket;
 mod tls;
 

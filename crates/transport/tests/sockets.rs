@@ -194,7 +194,7 @@ fn a_new_connection_replaces_the_old() {
 #[test]
 fn keepalives_keep_an_idle_link_and_silence_ends_it() {
     let (_, mut low, mut high) = Stage::linked_servers();
-    let long = now().steady + Duration::from_secs(3);
+    let long = now().steady + Duration::from_millis(4_500);
     until(&mut [&mut low, &mut high], |_| now().steady > long);
     assert!(low.events.is_empty() && high.events.is_empty());
     until(&mut [&mut low], |all| all[0].saw(&Down(S1)));
@@ -212,7 +212,7 @@ fn a_busy_server_keeps_its_links_and_what_was_queued_on_them() {
     let work = |busy: &mut KeptAlive| {
         busy.send(S0, &bulk);
         busy.send_heavy(to_client, &bulk);
-        let end = now().steady + Duration::from_secs(4);
+        let end = now().steady + Duration::from_millis(5_500);
         until(&mut [&mut mate, &mut client], |_| now().steady > end);
         assert_eq!((&mate.events[..], &client.events[..]), (&[][..], &[][..]));
         let mut events = Vec::new();
@@ -247,7 +247,7 @@ fn a_client_does_not_keep_hanging_up_on_a_server_that_seldom_gets_the_processor(
     client.events.clear();
 
     client.endpoint.send(S1, b"a question");
-    let next_turn = now().steady + Duration::from_secs(3);
+    let next_turn = now().steady + Duration::from_millis(4_500);
     until(&mut [&mut client], |_| now().steady > next_turn);
     assert_eq!(client.events, []);
     until(&mut [&mut client, &mut server], |all| all[1].frames() == [b"a question"]);
@@ -256,7 +256,7 @@ fn a_client_does_not_keep_hanging_up_on_a_server_that_seldom_gets_the_processor(
 #[test]
 fn a_pause_of_our_own_is_not_blamed_on_the_peer() {
     let (_, mut low, mut high) = Stage::linked_servers();
-    thread::sleep(Duration::from_secs(3));
+    thread::sleep(Duration::from_millis(4_500));
     low.poll();
     high.endpoint.send(S0, b"still here");
     until(&mut [&mut low, &mut high], |all| !all[0].events.is_empty());
@@ -559,4 +559,18 @@ fn bulk_between_neighbours_stands_in_for_most_keepalives() {
     }
     assert!(keepalives.load(Ordering::Relaxed) <= 1 + (now().steady - began).as_secs() / 2);
     assert!(low.events.is_empty() && high.frames().len() == high.events.len());
+}
+
+#[test]
+fn a_link_that_carries_nothing_has_a_keepalive_only_every_two_seconds() {
+    let (stage, mut server) = Stage::listening(1);
+    let (mut client, link) = stage.client_of(&mut server, 0);
+    let (keepalives, began) = (Arc::new(AtomicU64::new(0)), now().steady);
+    let counted = keepalives.clone();
+    client.endpoint.count_bytes_with(Box::new(move |_, _, direction, bytes| {
+        counted.fetch_add((direction == Direction::Sent && bytes > 0).into(), Ordering::Relaxed);
+    }));
+    until(&mut [&mut client, &mut server], |_| now().steady - began > Duration::from_secs(5));
+    assert!(keepalives.load(Ordering::Relaxed) <= 1 + (now().steady - began).as_secs() / 2);
+    assert!(!client.saw(&Down(S1)) && !server.saw(&Down(link)));
 }

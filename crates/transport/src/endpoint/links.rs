@@ -16,23 +16,37 @@ use crate::{
     socket,
 };
 
+/// Servers, each with the time from which it may be dialled.
+type Waiting = Vec<(Moment, ServerId)>;
+
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Endpoint {
     pub(super) fn dial(&mut self, now: Moment) {
-        let waiting = |endpoint: &Self| {
-            let times = endpoint.dials.iter().filter_map(|(server, dial)| match dial.attempt {
-                Attempt::At(at) => Some((at, *server)),
-                Attempt::Made(_) => None,
-            });
-            Vec::from_iter(times)
-        };
-        for (_, server) in waiting(self).into_iter().filter(|(at, _)| *at <= now) {
+        let (refused, others) = self.waiting_dials();
+        let due = refused.partition_point(|(at, _)| *at <= now);
+        let turns = self.retries.take(now, due, refused.len());
+        for &(_, server) in others.iter().filter(|(at, _)| *at <= now).chain(&refused[..turns]) {
             if let Err(ending) = self.attempt(server, now) {
                 self.redial(server, &ending);
             }
         }
-        self.next_dial = waiting(self).into_iter().min().map_or(Moment::NEVER, |(at, _)| at);
+        let (refused, others) = self.waiting_dials();
+        let turn = refused.first().map_or(Moment::NEVER, |(at, _)| self.retries.turn_of(*at));
+        self.next_dial = others.first().map_or(turn, |(at, _)| turn.min(*at));
+    }
+
+    /// Those that must take turns, and the others, each in the order in which they are due. Mates never wait.
+    fn waiting_dials(&self) -> (Waiting, Waiting) {
+        let times = self.dials.iter().filter_map(|(server, dial)| match dial.attempt {
+            Attempt::At(at) => Some((at, *server)),
+            Attempt::Made(_) => None,
+        });
+        let mut times = Vec::from_iter(times);
+        times.sort_unstable();
+        let is_mate =
+            |it| matches!(self.me, Party::Server(_)) && !self.passive.servers.contains(&it);
+        times.into_iter().partition(|(_, it)| self.dials[it].was_refused && !is_mate(*it))
     }
 
     fn attempt(&mut self, server: ServerId, now: Moment) -> Result<(), Ending> {
@@ -138,6 +152,8 @@ impl Endpoint {
             self.events.push(LinkEvent::Up(link));
             if let Link::Server(server) = link {
                 self.dials.entry(server).and_modify(|dial| dial.succeeded());
+                self.retries.on_link_up();
+                self.next_dial = Moment(0);
                 tracing::info!("the link to server {server} is up");
             }
         }
