@@ -45,7 +45,7 @@ None broke a promise. The first had 7 commands that the audit could not check, s
 
 **A wrong guess.** We first blamed the catching up, which fetches region by region. It was only waiting for the pacer.
 
-**What it costs.** A machine that is both late and on a full link is paced loosely, so its votes wait in the link's queue too. A route that jitters between prompt machines still throttles them, as [a longer one does](bugs/K67-a-longer-route-holds-bulk-up.md).
+**What it costs.** A machine that is both late and on a full link is paced loosely, so its votes wait in the link's queue too. A route that jitters between prompt machines still throttles them, as [a longer one did](bugs/K67-a-longer-route-holds-bulk-up.md).
 
 ## On links that are really full
 

@@ -95,14 +95,14 @@ impl Lowest {
 
 /// The latest delays, as far back as they are close together.
 #[derive(Default)]
-struct Level {
+pub struct Level {
     since: Moment,
     range: Option<(i64, i64)>,
 }
 
 impl Level {
     /// Returns the lowest of them, once they have lasted for `STEADY_FOR`.
-    fn note(&mut self, now: Moment, delay: i64) -> Option<i64> {
+    pub fn note(&mut self, now: Moment, delay: i64) -> Option<i64> {
         let wider = self.range.map(|(low, high)| (low.min(delay), high.max(delay)));
         self.range = wider.filter(|(low, high)| micros(high - low) < QUEUE_KEPT_MAX / 2);
         if self.range.is_none() {

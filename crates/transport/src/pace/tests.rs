@@ -208,11 +208,22 @@ fn longest_wait_ms_on_a_longer_route(extra_ms: u32) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue K67")]
 fn a_route_that_grows_a_little_holds_bulk_up_no_longer_than_one_that_grows_much() {
-    let [same, little, much] = [0, 40, 60].map(longest_wait_ms_on_a_longer_route);
-    assert!(same == 0 && much < 3_000, "{same} and {much} ms");
-    assert!(little < 3_000, "known issue K67: bulk waited for {little} ms");
+    let waits = [0, 10, 20, 30, 40, 60].map(longest_wait_ms_on_a_longer_route);
+    assert!(waits[0] == 0 && waits.iter().all(|wait| *wait < 3_000), "{waits:?} ms");
+}
+
+/// The last flow takes what the others leave, so its own rests drain little of the queue.
+#[test]
+fn a_queue_that_honest_flows_keep_never_comes_to_pass_for_a_route() {
+    for (link, small, per_tick, most_ms) in
+        [(LINK, 1, 1_000_000, 15.0), (LINK, 30, 1_000_000, 35.0), (LINK / 10.0, 20, 3_000, 60.0)]
+    {
+        let mut flows = vec![per_tick; small];
+        flows.push(1_000_000);
+        let outcome = run(&flows, 30, |_| link, (60_000, 120_000));
+        assert!(outcome.queue_p99() < most_ms && outcome.share(link) > 0.9, "{small} flows");
+    }
 }
 
 /// The share of the time for which one flow keeps a buffer of 100 ms over half full. Its packets are
