@@ -457,13 +457,12 @@ fn a_named_recorder_fetches_the_ticks_between_its_own_and_those_that_were_copied
 }
 
 #[test]
-#[should_panic(expected = "known issue R3315")]
 fn a_named_recorder_fetches_those_ticks_though_another_has_signed_for_them() {
     let (shell, _up, late) = long_after_its_recorder();
     let _theirs = shell.start("record theirs --agency agency-1");
     let signed = || shell.json("recorders")["recorders"][1]["tick"].as_u64();
     eventually(|| signed().filter(|it| *it > late + 100));
-    assert_eq!(gaps_after_joining_a_spare(&shell, late), (json!([]), true), "known issue R3315");
+    assert_eq!(gaps_after_joining_a_spare(&shell, late), (json!([]), true));
 }
 
 /// Those of `kept`, once it has been given the parts of a spare that began late, and has signed beyond them.
@@ -483,7 +482,6 @@ fn gaps_after_joining_a_spare(shell: &Shell, late: u64) -> (serde_json::Value, b
 }
 
 #[test]
-#[should_panic(expected = "known issue R3314")]
 fn a_named_recorder_with_a_late_from_skips_no_unrecorded_tick_though_its_folder_has_older_ones() {
     let mut shell = owing_few_ticks("--grid 1x1 --population 10 --lease 20");
     shell.variables.extend([("BATON_HISTORY_MIB", "0".to_string())]);
@@ -505,5 +503,5 @@ fn a_named_recorder_with_a_late_from_skips_no_unrecorded_tick_though_its_folder_
     ours.end("TERM");
     let gaps = shell.run("audit ours --with theirs --json").json()["gaps"].take();
     assert!(gaps.is_array());
-    assert_eq!(gaps, json!([]), "known issue R3314");
+    assert_eq!(gaps, json!([]));
 }

@@ -137,6 +137,14 @@ impl Naming {
             .then(|| recorders.recorded(region).unwrap_or(entry.reached))
     }
 
+    /// The tick after which the servers keep a region's ticks for this very name, whatever others have.
+    pub fn signed(&self, session: &Session, region: RegionId) -> Option<Tick> {
+        let (entry, Application { agency, name, .. }) =
+            (session.clock().entry(session.world()), &self.application);
+        let listed = entry.annex.recorders.find(*agency, name)?;
+        listed.progress.as_ref().map(|it| it.of(region)).or(listed.named_at)
+    }
+
     /// Signs for ticks that have been synced. `progress` is given the council's list, and told how many ticks
     /// a region may be behind the clock before that counts against the hold.
     pub fn confirm(

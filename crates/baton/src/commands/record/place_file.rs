@@ -61,16 +61,22 @@ impl Place {
         if own.is_none() {
             self.skipped.entry(region).or_insert(first.start);
         }
-        let leading = own.filter(|it| *it < first.start).map(|it| (region, it, first.start));
-        let inner = chains.windows(2).map(|pair| (region, pair[0].end, pair[1].start));
-        self.holes.extend(inner.chain(leading));
+        let is_filled = |after, until| chains.iter().any(|it| it.start <= after && until <= it.end);
+        self.holes.retain(|(of, after, until)| *of != region || !is_filled(*after, *until));
+        let mut before = None;
+        for chain in chains {
+            // Its own parts may lead into the hole from an archive.
+            let after = before.max(own.filter(|it| *it < chain.start));
+            self.holes.extend(after.map(|it| (region, it, chain.start)));
+            before = Some(chain.end);
+        }
     }
 
-    /// Goes back to the region's first hole that has a tick after `seen`, and returns the tick before it.
-    pub fn go_back(&mut self, region: RegionId, seen: Tick) -> Option<Tick> {
+    /// Goes back to the region's first hole that has a tick after `kept`, and returns the tick before it.
+    pub fn go_back(&mut self, region: RegionId, kept: Tick) -> Option<Tick> {
         let all = (region, Tick(0), Tick(0))..=(region, Tick::NEVER, Tick::NEVER);
         let holes = self.holes.extract_if(all, |_| true);
-        let after = holes.filter(|(.., until)| *until > seen).map(|it| it.1).min()?;
+        let after = holes.filter(|(.., until)| *until > kept).map(|it| it.1).min()?;
         self.ticks.insert(region, after);
         Some(after)
     }
@@ -158,6 +164,16 @@ mod tests {
         let chains = [(0, 100), (400, 500), (800, 950)];
         assert_eq!([90, 400, 800].map(|seen| back(&chains, seen)), [Some(100), Some(500), None]);
         assert_eq!(back(&chains[2..], 90), Some(100), "its own parts are in an archive");
+        assert_eq!(back(&[(0, 40), (800, 950)], 90), Some(100), "its newer ones are");
+    }
+
+    #[test]
+    fn a_hole_that_has_been_filled_is_forgotten() {
+        let (region, mut place) = (RegionId(3), Place::default());
+        let span = |start, end| Span { start: Tick(start), end: Tick(end) };
+        place.note_holes(region, &[span(0, 100), span(400, 500)]);
+        place.note_holes(region, &[span(0, 500)]);
+        assert_eq!(place.go_back(region, Tick(90)), None);
     }
 
     #[test]

@@ -193,7 +193,8 @@ impl RecordingClient {
     }
 
     /// Asks for each region, once it knows where to begin. A recorder that is to have a name leaves out no tick
-    /// that the world has yet to record, whatever `--from` says and whatever parts were copied in.
+    /// that the world has yet to record, whatever `--from` says. Nor does it pass a hole before parts that were
+    /// copied in, if the servers keep those ticks for it.
     fn begin(&mut self) -> Result<()> {
         let Some((from, deadline)) = self.from.filter(|_| !self.is_leaving) else { return Ok(()) };
         let (first, moment) = (self.session.world().first_tick(), now().steady);
@@ -206,8 +207,9 @@ impl RecordingClient {
         for (region, track) in &mut self.tracks {
             let owed =
                 naming.and_then(|it| it.owed_after(&self.session, *region, (due, self.until)));
-            let seen = owed.map(|it| place.see(*region, it));
-            let ticks = match seen.and_then(|it| place.go_back(*region, it)) {
+            let signed = naming.and_then(|it| it.signed(&self.session, *region));
+            let kept = owed.map(|it| place.see(*region, it).min(signed.unwrap_or(Tick::NEVER)));
+            let ticks = match kept.and_then(|it| place.go_back(*region, it)) {
                 Some(end) => {
                     tracing::warn!(%region, after = %end, "the folder lacks ticks, so they are fetched");
                     track.ticks.filter(|it| it.start < end).map(|it| Span { end, ..it })
@@ -668,7 +670,12 @@ impl RecordingClient {
         let stride = self.session.world().limits().checkpoint_ticks;
         match error {
             Error::TimedOut(_) => self.track(region).on_timeout(),
-            Error::Trimmed { oldest, .. } => self.track(region).on_trimmed(oldest, stride),
+            Error::Trimmed { oldest, .. } => {
+                let due = self.session.time(now()).tick;
+                self.see_what_is_recorded(due);
+                let owed = self.naming.as_ref().map(|_| self.place_file.place.seen(region));
+                self.track(region).on_trimmed(oldest, stride, owed);
+            }
             error => {
                 self.failure.get_or_insert(error.into());
                 return Ok(());

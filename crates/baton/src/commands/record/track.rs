@@ -69,7 +69,8 @@ impl Track {
                 .is_some_and(|tick| (ticks.is_some() || from < tick) && tick < until),
             until,
             stage,
-            at_most: from,
+            // `--from` says only where a track with no ticks begins.
+            at_most: ticks.map_or(from, |it| it.end.min(from)),
             noted: now,
             last_block: now,
             offered: Tick(0),
@@ -117,9 +118,12 @@ impl Track {
     }
 
     /// The servers have nothing before `oldest`. This moves on by at least `stride` each time, so that a
-    /// liar cannot make it advance a tick at a time.
-    pub fn on_trimmed(&mut self, oldest: Tick, stride: u32) {
-        (self.stage, self.at_most) = (Stage::Seeking, oldest.max(self.at_most.plus(stride)));
+    /// liar cannot make it advance a tick at a time. But no recording has the ticks after `owed`, so it passes
+    /// that only once it has been refused there.
+    pub fn on_trimmed(&mut self, oldest: Tick, stride: u32, owed: Option<Tick>) {
+        let furthest = owed.filter(|it| self.at_most < *it).unwrap_or(Tick::NEVER);
+        self.at_most = oldest.max(self.at_most.plus(stride)).min(furthest);
+        self.stage = Stage::Seeking;
         let skipped = |it: &Tick| self.reached() < Some(*it) && *it < self.at_most;
         let Some(archived) = self.archived.filter(skipped) else { return };
         if !mem::replace(&mut self.has_tried_rescue, true) {
@@ -171,6 +175,7 @@ impl Track {
             entries.extend(state.map(|it| *it));
         }
         self.ticks = Some(Span { end: span.end, ..self.ticks.unwrap_or(span) });
+        self.at_most = self.at_most.min(span.end);
         (self.noted, self.last_block) = (now, now);
         self.replay_bytes = self.replay_bytes.saturating_add(encoded_len(&block) as u64);
         entries.push(Entry::Block(block));
@@ -203,7 +208,7 @@ mod tests {
     /// Its archive ends at tick 900, and a quorum has nothing before `oldest`.
     fn refused(oldest: u32) -> Track {
         let mut track = Track::new(None, Some(Tick(900)), Span::ALL, Moment(0));
-        track.on_trimmed(Tick(oldest), 200);
+        track.on_trimmed(Tick(oldest), 200, None);
         track
     }
 
@@ -219,7 +224,7 @@ mod tests {
         let mut timed_out = refused(4_000);
         timed_out.on_timeout();
         [timed_out, refused(4_000), offered(800), offered(200)].map(|mut track| {
-            track.on_trimmed(Tick(4_200), 200);
+            track.on_trimmed(Tick(4_200), 200, None);
             track
         })
     }
@@ -238,7 +243,7 @@ mod tests {
         assert_eq!([800, 200].map(|tick| offered(tick).reached()), [Some(Tick(800)), None]);
         for mut track in unrescued() {
             assert!(!track.is_seeking(), "no checkpoint is waited for again");
-            track.on_trimmed(Tick(4_200), 200);
+            track.on_trimmed(Tick(4_200), 200, None);
             assert!(matches!((track.stage, track.at_most), (Stage::Seeking, Tick(4_200))));
         }
     }
@@ -258,9 +263,31 @@ mod tests {
         for (archived, until) in [(0, 5_000), (900, 900)] {
             let wanted = Span { start: Tick(0), end: Tick(until) };
             let mut track = Track::new(None, Some(Tick(archived)), wanted, Moment(0));
-            (0..2).for_each(|_| track.on_trimmed(Tick(4_000), 200));
+            (0..2).for_each(|_| track.on_trimmed(Tick(4_000), 200, None));
             assert!(matches!((track.stage, track.at_most), (Stage::Seeking, Tick(4_000))));
         }
+    }
+
+    #[test]
+    fn a_track_that_has_ticks_goes_on_from_the_oldest_that_is_kept_whatever_from_says() {
+        let (own, late) = (Span { start: Tick(0), end: Tick(100) }, Tick(1_000));
+        let wanted = Span { start: late, end: Tick::NEVER };
+        let mut begun = Track::new(None, None, wanted, Moment(0));
+        begun.on_block(block_at(100), Moment(0));
+        for mut track in [Track::new(Some(own), None, wanted, Moment(0)), begun] {
+            track.on_trimmed(Tick(400), 200, None);
+            assert_eq!(track.at_most, Tick(400));
+        }
+    }
+
+    #[test]
+    fn a_tick_that_no_recording_has_is_passed_only_once_it_has_been_refused() {
+        let mut track = Track::new(None, None, Span::ALL, Moment(0));
+        let sought = [400, 400, 400].map(|oldest| {
+            track.on_trimmed(Tick(oldest), 200, Some(Tick(505)));
+            track.at_most.0
+        });
+        assert_eq!(sought, [400, 505, 705]);
     }
 
     #[test]
