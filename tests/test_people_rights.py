@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from conftest import BATON, PATIENCE_S, eventually, lacking
-from known import demand, known
 from test_people import add, admitted, status
 
 
@@ -64,6 +63,9 @@ def test_an_old_list_with_one_name_twice_opens_and_a_revocation_ends_both(people
         ("name,units,unit\nAnn Lee,all,Engine 7\n", "unit: this column"),
         ("name,units,\nAnn Lee,all,view\n", "column C: this column"),
         ("name,units,Notes\nZoe,all,\nname,units,Access\nAnn Lee,all,view\n", "second header"),
+        ("name,units\nZoe,Bus\nunits,name\nCar,Bob\n", "second header"),
+        ("name,units,Team,Notes\nZoe,Bus,,\nTeam,Notes,name,units\nA,B,Bob,Car\n", "second header"),
+        ("name,units,role\nZoe,Bus,command\nname,units,\nBob,Car,\n", "without the column role"),
         ("Bo Diaz,Engine 7\nname,units\nZoe Wu,Engine 9\n", "above the columns' names"),
         ("Ann Lee,\nname,units\nZoe Wu,Engine 9\n", "above the columns' names"),
         ("Ann Lee,viewer\nname,role\nZoe Wu,view\n", "above the columns' names"),
@@ -218,8 +220,6 @@ def test_a_token_ends_by_the_servers_time_whatever_the_gateways_clock_says(
     eventually(ends_in_half_an_hour, "a while to count from the servers' time")
 
 
-@known("T3321")
-@pytest.mark.parametrize("second", ["units,name\nCar,Bob", "Name,Unit\nBob,Car"])
-def test_a_second_header_makes_nobody_a_commander(people, second):
-    people.load(f"name,units\nAnn,Bus\n{second}\n")
-    demand(set(people.listed()) <= {"Ann", "Bob"}, people.listed())
+def test_a_second_header_makes_nobody_a_commander(people):
+    people.load("name,units\nAnn,Bus\nPerson,Unit\nBob,Car\n")
+    assert set(people.listed()) == {"Ann", "Bob"}

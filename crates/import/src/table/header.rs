@@ -120,10 +120,10 @@ impl<'a> Header<'a> {
         cell: impl Fn(usize) -> Cell,
         take: Take,
     ) -> Result<(), String> {
-        let is_name = |place| matches!(cell(place), Cell::Text(it) if self.is_name_of(place, &it));
-        if self.known().nth(1).is_some() && self.known().all(is_name) {
-            let others = (0..self.names.len()).filter(|place| !is_name(*place));
-            return others.map(&cell).try_for_each(|cell| self.check_repeated(&cell));
+        if let Some(names) = self.as_header(&cell) {
+            return (0..)
+                .zip(names)
+                .try_for_each(|(place, name)| self.check_repeated(place, &name));
         }
         for (place, lookalike) in &self.lookalikes {
             let cell = cell(*place);
@@ -137,26 +137,42 @@ impl<'a> Header<'a> {
         Ok(())
     }
 
-    fn is_name_of(&self, place: usize, text: &str) -> bool {
-        // A file that was joined on may have begun with a byte order mark.
-        text.trim_start_matches('\u{feff}').eq_ignore_ascii_case(&self.names[place])
+    /// A row's cells as names, if it would have been taken for the header had it come first.
+    fn as_header(&self, cell: impl Fn(usize) -> Cell) -> Option<Vec<String>> {
+        // To match names is slow, and nearly every row of a large table has a number or a geometry.
+        let may_be_name = |cell| match cell {
+            Cell::Text(it) => it.bytes().filter(u8::is_ascii_digit).nth(1).is_none(),
+            other => matches!(other, Cell::Empty),
+        };
+        let name = |place| match cell(place) {
+            // A file that was joined on may have begun with a byte order mark.
+            Cell::Text(it) => it.trim_start_matches('\u{feff}').into(),
+            _ => String::new(),
+        };
+        self.known().map(&cell).all(may_be_name).then_some(())?;
+        let names = Vec::from_iter((0..self.names.len()).map(name));
+        self.layout.is_header(names.iter().map(String::as_str)).then_some(names)
     }
 
-    /// Refuses a name in a second header that the first lacks, if the rows below would be misread without it.
-    fn check_repeated(&self, cell: &Cell) -> Result<(), String> {
-        let Cell::Text(name) = cell else { return Ok(()) };
+    /// Refuses a name in a second header, if the rows below would be misread by the first.
+    fn check_repeated(&self, place: usize, name: &str) -> Result<(), String> {
+        let first = &self.names[place];
+        let named = self.layout.column_named(name).filter(|(_, fit)| *fit >= Fit::Alias);
+        let named = named.map(|(index, _)| index);
+        let read = self.places.iter().position(|it| *it == Some(place));
         let lacking = self.layout.columns.iter().zip(&self.places).filter(|it| it.1.is_none());
         let mut lookalikes =
             lacking.filter_map(|(column, _)| column.lookalike).chain(self.layout.others);
-        if self.layout.column_named(name).is_some_and(|(_, fit)| fit >= Fit::Alias)
-            || lookalikes.any(|it| (it.name)(&in_words(name)))
-        {
-            return Err(format!(
-                "this is a second header, with a column {name} that the first lacks here. Give all \
-                 rows the same columns"
-            ));
+        let is_alike =
+            read.is_none() && !name.is_empty() && lookalikes.any(|it| (it.name)(&in_words(name)));
+        if name.eq_ignore_ascii_case(first) || (named == read && !is_alike) {
+            return Ok(());
         }
-        Ok(())
+        let difference = match name {
+            "" => format!("without the column {first}"),
+            _ => format!("with a column {name} that the first lacks here"),
+        };
+        Err(format!("this is a second header, {difference}. Give all rows the same columns"))
     }
 
     pub fn add_to(&self, read: &mut ColumnsRead) {

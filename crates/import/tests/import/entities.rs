@@ -209,6 +209,8 @@ fn a_second_header_is_skipped_only_if_it_names_no_further_column() {
         assert_says(joined(&last_is(first), &last_is(second)).unwrap_err(), "a second header");
     }
     assert!(joined(&last_is("remark"), &last_is("note")).is_ok());
+    let reversed = Vec::from_iter(header.rsplit(',')).join(",");
+    assert_says(joined(header, &reversed).unwrap_err(), "a second header");
 }
 
 #[test]
