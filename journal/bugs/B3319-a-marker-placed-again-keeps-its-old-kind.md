@@ -1,6 +1,6 @@
 # B3319. A marker that is deleted and placed again in a pause keeps its old name and kind after a restart
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the fixes to bridges, tables and the gateway's budget.
 
@@ -8,6 +8,10 @@
 
 **Cause.** The bridge relies on a removal that it owes, which is not saved. The next one adopts the old entity.
 
-**Proposed fix.** Owe every part while a removal is owed, or save the removal.
+**Fix.** Every part is owed while a removal is, and that is saved. The next bridge gives the old entity its name and type, or replaces it if it is of another kind.
 
-**Tests.** None yet. One that killed the bridge and resumed the world at once did not show it. The tester stopped it, and let the next one run for 3 s of the pause.
+**Left.** If the kind is the same, the entity keeps its id and the tags that staff gave it.
+
+**Cost.** None.
+
+**Tests.** `a_marker_that_was_placed_again_before_its_entity_had_gone_gets_its_kind_after_a_kill`.

@@ -21,8 +21,7 @@ from pytest import approx
 from taky.util import anc
 
 from conftest import PATIENCE_S, eventually, free_ports
-from known import demand, within
-from known import known as known_issue
+from known import within
 
 LON, LAT = 150.105, -33.495
 
@@ -390,7 +389,6 @@ def test_a_callsign_and_a_kind_that_change_in_a_pause_outlast_a_kill(make_world,
     entity(gateway, "tak/b", lambda it: it["kind"] == "fire")
 
 
-@known_issue("B3320")
 def test_a_restart_brings_back_no_marker_that_staff_have_retired(make_world, taky, loop):
     world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
     gateway, bridge = world.gateway(agency="agency-1"), taky.bridge(world, "--only", "in")
@@ -403,7 +401,7 @@ def test_a_restart_brings_back_no_marker_that_staff_have_retired(make_world, tak
     taky.bridge(world, "--only", "in")
     Phone(taky, loop).send(position("last"))
     entity(gateway, "tak/last")
-    demand(not within(30, lambda: "tak/a" in by_key(gateway)))
+    assert not within(30, lambda: "tak/a" in by_key(gateway))
 
 
 def test_what_cannot_be_saved_waits_and_all_is_unconfirmed_meanwhile(make_world, taky, loop):

@@ -3,13 +3,25 @@
 
 use std::ops::BitOr;
 
-use baton_protocol::{Kind, Label, Tick};
+use baton_protocol::{Hash, Kind, Label, Tick, World};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Owed {
     pub place: Sent,
     pub parts: Parts,
+    /// A world in which an entity has had that place, and a tick by which it had. It is forgotten before the
+    /// bridge removes the entity.
+    pub had: Option<(Hash, Tick)>,
+}
+
+impl Owed {
+    /// If so, and there is no entity now, somebody has retired it.
+    pub fn was_had_in(&self, world: &World) -> bool {
+        self.had.is_some_and(|(by, tick)| {
+            by == world.id() || world.parent().is_some_and(|it| it.world == by && tick <= it.tick)
+        })
+    }
 }
 
 /// Whether a row has left with an event's place. It is saved before that row leaves.

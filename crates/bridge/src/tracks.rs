@@ -147,7 +147,9 @@ impl Tracks {
             let track = self.all.entry(key.clone()).or_insert(Track { doubt, ..Track::default() });
             let changed = match known {
                 Some((kind, label)) => Parts::that_differ((kind, &label), (seen.kind, &seen.label)),
-                None if self.has_adopted_all && !track.has_entity => Parts::NONE,
+                None if self.has_adopted_all && !track.has_entity && !track.owes_removal => {
+                    Parts::NONE
+                }
                 None if was_gone => Parts::ALL,
                 // Another name or type may be one that somebody has given the entity.
                 None => Parts::KIND,
@@ -224,7 +226,7 @@ impl Tracks {
     /// A TAK server need not repeat a marker to a new link, so what is remembered stays until it is
     /// stale, as it would have with no restart. Its place is reported unless its entity has had
     /// it, or has a report from after the tick at which it came, if `tick_at` knows one. Only once all
-    /// are adopted is a thing known to have no entity, and given one.
+    /// are adopted is a thing known to have no entity. It is given one unless somebody has retired its last.
     pub fn recall(&mut self, now_us: i64, now: Duration, tick_at: impl Fn(i64) -> Option<Tick>) {
         for (key, seen, came_us) in
             Vec::from_iter(self.order.recall_all(now_us, &*self.run_between))
@@ -254,9 +256,14 @@ impl Tracks {
                 Sent::At(tick) => Some(tick),
                 Sent::No | Sent::Unknown => tick_at(came_us).map(Tick::next),
             };
-            if !track.has_entity || had_from.is_none_or(|tick| track.said_before < Some(tick)) {
+            let had = track
+                .said_before
+                .filter(|it| track.has_entity && had_from.is_some_and(|from| from <= *it));
+            if let Some(tick) = had.filter(|_| !owed.was_had_in(&self.world)) {
+                self.order.note_owed(&key, |it| it.had = Some((self.world.id(), tick)));
+            } else if had.is_none() && (track.has_entity || !owed.was_had_in(&self.world)) {
                 track.due.get_or_insert(now);
-                self.order.note_owed(&key, |it| it.place = Sent::No);
+                self.order.note_owed(&key, |it| (it.place, it.had) = (Sent::No, None));
             }
         }
     }
@@ -335,10 +342,10 @@ impl Tracks {
                 || (track.is_moving
                     && (track.has_coasted(now) || track.last_said.is_some_and(is_outdated)));
             let statement = is_due.then(|| track.say(&self.world, now, beat))??;
+            if matches!(statement, Statement::Removal(_)) {
+                self.order.note_owed(key, |it| it.had = None);
             // If the clock has gone back, an older row may have this tick or a later one.
-            if matches!(statement, Statement::Position { .. })
-                && track.last_said > track.said_before
-            {
+            } else if track.last_said > track.said_before {
                 self.order.note_owed(key, |it| {
                     if it.place == Sent::No {
                         it.place = Sent::At(beat.tick);
@@ -353,10 +360,15 @@ impl Tracks {
     /// If the clock has gone back, an older row with a later tick may have won, or may yet. Then the
     /// thing is said again after `retry`, until the clock has passed that tick.
     pub fn on_confirmed(&mut self, row: &KeyRow, now: Duration, retry: Duration) {
-        if let (Statement::Position { .. }, Some(track)) =
+        if let (Statement::Position { report, .. }, Some(track)) =
             (&row.statement, self.all.get_mut(&row.key))
         {
             track.has_entity = !track.owes_removal;
+            let (tick, owed) = (report.fix.tick, self.order.owed(&row.key));
+            let has_place = matches!(owed.place, Sent::At(first) if first <= tick);
+            if track.has_entity && has_place && owed.had.is_none() {
+                self.order.note_owed(&row.key, |it| it.had = Some((self.world.id(), tick)));
+            }
         }
         let Some(track) = self.with_last_word(row) else { return };
         if track.last_said <= track.said_before {

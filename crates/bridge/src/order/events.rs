@@ -90,7 +90,7 @@ impl Events {
     pub fn take(&mut self, event: EventStamp, seen: Option<&Sighting>) -> Arrival {
         let EventStamp { sent_us, came_us, linked_us, act, .. } = event;
         self.remember(event);
-        self.owed.place = Sent::No;
+        (self.owed.place, self.owed.had) = (Sent::No, None);
         self.put(seen, came_us);
         let is_out_of_order = self.newest_us.is_some_and(|(newest_us, since_us)| {
             sent_us < newest_us && (act != Act::Report || came_us < since_us + SET_BACK_US)

@@ -706,6 +706,67 @@ fn a_place_is_reported_again_only_to_a_world_that_lacks_it() {
     }
 }
 
+fn mark(tracks: &mut Tracks, digest: u64, seen: Option<Sighting>) {
+    let act = if seen.is_some() { Act::Mark } else { Act::Removal };
+    let stamp = EventStamp { sent_us: 0, came_us: 0, linked_us: 0, digest, act };
+    _ = tracks.hear(key(), Stamp::Utc(stamp), seen, Duration::ZERO);
+}
+
+/// The next bridge, once it has found an entity with a report of that tick, or none.
+fn successor(earlier: &mut Tracks, reported: Option<u32>) -> Tracks {
+    let mut next = remembering(earlier.order.take_all());
+    reported.inspect(|it| next.adopt(key(), 300 * SECOND, Some(Tick(*it))));
+    next.finish_adopting();
+    next.recall(0, Duration::ZERO, |_| None);
+    next
+}
+
+#[test]
+fn a_marker_that_was_retired_comes_back_only_with_a_new_event() {
+    for is_confirmed in [true, false] {
+        let mut earlier = tracks();
+        let seen = sighting(&earlier, 80);
+        mark(&mut earlier, 1, Some(seen.clone()));
+        let row = rows(&mut earlier, 5).remove(0);
+        match is_confirmed {
+            true => confirm(&mut earlier, &row),
+            false => earlier = successor(&mut earlier, Some(5)),
+        }
+        let mut next = successor(&mut successor(&mut earlier, None), None);
+        mark(&mut next, 1, Some(seen.clone()));
+        assert_eq!(rows(&mut next, 8), []);
+        mark(&mut next, 2, Some(seen));
+        assert_eq!(rows(&mut successor(&mut next, None), 9).len(), 1);
+        assert_eq!(rows(&mut next, 9).len(), 1);
+    }
+}
+
+#[test]
+fn a_marker_whose_entity_the_bridge_was_replacing_gets_its_next_after_a_kill() {
+    let mut earlier = tracks();
+    let seen = sighting(&earlier, 80);
+    mark(&mut earlier, 1, Some(seen));
+    let row = rows(&mut earlier, 5).remove(0);
+    confirm(&mut earlier, &row);
+    earlier.relabel(&key(), (Kind::Vehicle, &Label::BLANK), Duration::ZERO);
+    assert_eq!(rows(&mut earlier, 6), [removal(6)]);
+    assert_eq!(rows(&mut successor(&mut earlier, None), 9).len(), 1);
+}
+
+#[test]
+fn a_marker_that_was_placed_again_before_its_entity_had_gone_gets_its_kind_after_a_kill() {
+    let mut earlier = successor(&mut tracks(), None);
+    let seen = sighting(&earlier, 80);
+    mark(&mut earlier, 1, Some(Sighting { kind: Kind::Vehicle, ..seen.clone() }));
+    let row = rows(&mut earlier, 5).remove(0);
+    confirm(&mut earlier, &row);
+    mark(&mut earlier, 2, None);
+    mark(&mut earlier, 3, Some(seen));
+    let mut next = successor(&mut earlier, Some(5));
+    next.relabel(&key(), (Kind::Vehicle, &Label::BLANK), Duration::ZERO);
+    assert_eq!(rows(&mut next, 9), [removal(9)]);
+}
+
 #[test]
 fn erased_tags_are_given_back_unless_somebody_has_given_others_since() {
     let list = |text: &str| text.parse::<Tags>().unwrap();
