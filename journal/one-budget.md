@@ -5,6 +5,7 @@
 
 **The rule.** Watches, slow answers, abandoned commands and idle keys hold shares of one budget in bytes. A share may grow only if all shares together are then no more than the memory that is still free, which is measured.
 So they level off at half of what the mirror leaves, and an estimate that is too low corrects itself. A share of up to 1/256 of the free memory, between 16 KiB and 1 MiB, always fits, so the dear readers are the ones that end.
+A share that runs is judged only beside [older ones](bugs/G3322-a-rush-of-watches-ends-old-ones.md), and what has just been claimed.
 The client has no clock or system of its own. Ten times a second the gateway tells it to keep within three quarters of the room, which leaves a new reader some.
 
 ## Options

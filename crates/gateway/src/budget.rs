@@ -3,8 +3,12 @@
 //!
 //! All shares together may hold as much as is still free, which is measured. So they get at most half of what the mirror
 //! and the requests in hand leave, and an estimate that is too low leaves less for the next claim.
+//!
+//! Newcomers can overdraw that, and take memory that was free. So a share that runs is judged only beside those that are
+//! older, and it is the young who end.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -24,6 +28,8 @@ const SMALL_BYTES: [usize; 2] = [16 << 10, 1 << 20];
 const SLACK_PARTS: usize = 8;
 /// A share that settles keeps this part more than it needs.
 const SPARE_PARTS: usize = 4;
+/// For so long, memory that has been claimed may still be measured as free.
+const GROWTH_LASTS: Duration = Duration::from_secs(1);
 /// What is taken to be free on a system that does not tell.
 const UNTOLD_BYTES: u64 = 2 << 30;
 
@@ -37,6 +43,10 @@ struct Account {
     held: usize,
     /// The part of that which newcomers hold.
     arriving: usize,
+    /// What each share holds, by their numbers, which count up.
+    shares: BTreeMap<u64, usize>,
+    /// By how much those who run have lately grown, and since when.
+    growth: Option<(usize, Instant)>,
     memory_left: fn() -> u64,
     /// How much was free, and when.
     reading: Option<(usize, Instant)>,
@@ -45,6 +55,7 @@ struct Account {
 /// One holder's part of the budget, until it is dropped.
 pub struct Share {
     budget: Budget,
+    number: u64,
     bytes: usize,
     /// The most that it has had to cover since it last settled.
     peak: usize,
@@ -54,22 +65,29 @@ pub struct Share {
 
 impl Default for Budget {
     fn default() -> Self {
-        let account = Account { held: 0, arriving: 0, memory_left: memory::left, reading: None };
+        let (held, arriving, shares, growth, reading) = Default::default();
+        let account =
+            Account { held, arriving, shares, growth, memory_left: memory::left, reading };
         Self { account: Arc::new(Mutex::new(account)), refusals: Arc::default() }
     }
 }
 
 impl Budget {
     pub fn share(&self) -> Share {
-        Share { budget: self.clone(), bytes: 0, peak: 0, reserved: None }
+        let shares = &mut self.account().shares;
+        let number = shares.last_key_value().map_or(0, |(last, _)| last + 1);
+        shares.insert(number, 0);
+        Share { budget: self.clone(), number, bytes: 0, peak: 0, reserved: None }
     }
 
     /// The share of one for whom so much room has been reserved. It can count on that unless those who run need it.
     pub fn newcomer(&self, reserved: usize) -> Share {
-        Share { budget: self.clone(), bytes: 0, peak: 0, reserved: Some(reserved) }
+        let mut share = self.share();
+        share.reserved = Some(reserved);
+        share
     }
 
-    /// For a holder that waits for its caller. Returns once that has taken so long, and a claim has then been refused.
+    /// For a holder that waits for its caller. Returns once that has taken so long, and a claim has then not fitted.
     pub async fn needed_after(&self, grace: Duration) -> Error {
         sleep(grace).await;
         self.refusals.notified().await;
@@ -90,6 +108,18 @@ impl Account {
             (left.unwrap_or(UNTOLD_BYTES).saturating_sub(FLOOR_BYTES) as usize, Instant::now())
         };
         self.reading.get_or_insert_with(read).0
+    }
+
+    fn growth(&mut self) -> &mut usize {
+        self.growth.take_if(|(_, since)| since.elapsed() > GROWTH_LASTS);
+        &mut self.growth.get_or_insert_with(|| (0, Instant::now())).0
+    }
+
+    /// The most that a share may hold beside its elders. What the younger ones hold is no longer free anyway, unless
+    /// they have only just claimed it.
+    fn room_by_age(&mut self, number: u64) -> usize {
+        let kept = *self.growth() + self.shares.range(..number).map(|it| it.1).sum::<usize>();
+        self.room(kept)
     }
 
     /// The most that a share may hold, if so much is kept for the others.
@@ -115,12 +145,17 @@ impl Share {
         };
         if bytes > self.bytes.max(room) {
             self.budget.refusals.notify_waiters();
-            let problem = format!("the gateway cannot spare {} KiB of memory", bytes >> 10);
-            return Err(Code::Exhausted.because(problem + ": ask for less, or try again later"));
+            if self.reserved.is_some() || bytes > account.room_by_age(self.number) {
+                let problem = format!("the gateway cannot spare {} KiB of memory", bytes >> 10);
+                return Err(Code::Exhausted.because(problem + ": ask for less, or try again later"));
+            }
         }
         account.held = account.held - self.bytes + bytes;
+        account.shares.insert(self.number, bytes);
         if self.reserved.is_some() {
             account.arriving = account.arriving - self.bytes + bytes;
+        } else if bytes > self.bytes {
+            *account.growth() += bytes - self.bytes;
         }
         self.bytes = bytes;
         Ok(())
@@ -172,7 +207,9 @@ impl Share {
 impl Drop for Share {
     fn drop(&mut self) {
         self.arrive();
-        self.budget.account().held -= self.bytes;
+        let mut account = self.budget.account();
+        account.held -= self.bytes;
+        account.shares.remove(&self.number);
     }
 }
 
@@ -191,7 +228,7 @@ impl Budget {
 
 #[cfg(test)]
 mod tests {
-    use super::Budget;
+    use super::{Budget, Duration, Instant};
 
     #[test]
     fn a_share_grows_only_into_what_is_free_unless_it_is_small() {
@@ -208,6 +245,31 @@ mod tests {
         assert!(budget.share().claim(1_000).is_ok());
         drop((large, other, small));
         assert_eq!(budget.held(), 0);
+    }
+
+    #[test]
+    fn once_newcomers_have_overdrawn_the_budget_only_the_old_can_grow() {
+        let budget = Budget::default();
+        budget.suppose_free::<10_000_000>();
+        let mut old = budget.share();
+        old.claim(1_000_000).unwrap();
+        let mut rush = [(); 8].map(|()| budget.newcomer(4_000_000));
+        rush.iter_mut().for_each(|it| it.claim(4_000_000).unwrap());
+        assert!(old.claim(2_000_000).is_ok());
+        rush.iter_mut().for_each(super::Share::arrive);
+        assert!(old.claim(3_000_000).is_ok() && old.claim(10_000_001).is_err());
+        assert!(rush[1..].iter_mut().all(|it| it.claim(4_000_001).is_err()));
+    }
+
+    #[test]
+    fn shares_that_grow_at_once_take_no_more_than_is_free_though_the_youngest_are_first() {
+        let budget = Budget::default();
+        budget.suppose_free::<10_000_000>();
+        let mut shares = [(); 8].map(|()| budget.share());
+        // However slow this machine is, they count as growing at once.
+        budget.account().growth = Some((0, Instant::now() + Duration::from_secs(3_600)));
+        shares.iter_mut().rev().for_each(|it| _ = it.claim(4_000_000));
+        assert_eq!(budget.held(), 8_000_000);
     }
 
     #[test]
