@@ -13,9 +13,31 @@ pub struct Owed {
     /// A world in which an entity has had that place, and a tick by which it had. It is forgotten before the
     /// bridge removes the entity.
     pub had: Option<(Hash, Tick)>,
+    /// For the kind, the name and the type, the world that was given the last change, and a tick by which it was.
+    given: [Option<(Hash, Tick)>; 3],
 }
 
 impl Owed {
+    /// Those that were owed, and are no longer, have been given in this world by this tick.
+    pub fn set_parts(&mut self, parts: Parts, now: (Hash, Tick)) {
+        let each = |it: Parts| [it.kind, it.name, it.r#type];
+        for ((given, was_owed), is_owed) in
+            self.given.iter_mut().zip(each(self.parts)).zip(each(parts))
+        {
+            if was_owed && !is_owed {
+                *given = Some(now);
+            }
+        }
+        self.parts = parts;
+    }
+
+    /// A branch lacks the changes that another world was given after they parted.
+    pub fn owe_what_is_missed_in(&mut self, world: &World) {
+        let is_missed = |(by, tick)| by != world.id() && tick > world.first_tick();
+        let [kind, name, r#type] = self.given.map(|it| it.is_some_and(is_missed));
+        self.parts = self.parts | Parts { kind, name, r#type };
+    }
+
     /// If so, and there is no entity now, somebody has retired it.
     pub fn was_had_in(&self, world: &World) -> bool {
         self.had.is_some_and(|(by, tick)| {

@@ -47,6 +47,8 @@ pub struct Tracks {
     is_disk_failing: bool,
     /// That of the last beat.
     speed: f64,
+    /// The one after the last beat's.
+    next_tick: Tick,
     /// Until then, newer packets than the one just heard may be unread, so its thing does not expire.
     caught_up: Duration,
 }
@@ -84,9 +86,11 @@ struct Track {
 }
 
 impl Tracks {
-    pub fn new(world: Arc<World>, saved: Vec<Record>, run_between: Box<RunBetween>) -> Self {
+    pub fn new(world: Arc<World>, mut saved: Vec<Record>, run_between: Box<RunBetween>) -> Self {
+        saved.iter_mut().for_each(|(_, events)| events.owed.owe_what_is_missed_in(&world));
         let order = Order::new(TRACKS_MAX, saved);
         Self {
+            next_tick: world.first_tick().next(),
             world,
             run_between,
             all: HashMap::new(),
@@ -135,7 +139,7 @@ impl Tracks {
         let known = self.all.get(&key).and_then(|it| it.sighting.as_ref());
         let known = known.map(|(seen, _)| (seen.kind, seen.label.clone()));
         let known = known.or_else(|| self.order.events(&key)?.kind_and_label());
-        let was_gone = self.order.is_gone(&key);
+        let is_placed_again = known.is_none() && self.order.is_gone(&key);
         let arrival = self.order.take(&key, stamp, live.as_ref(), now);
         // A source may have any number of things elsewhere, and tell of each every few seconds.
         let may_be_left = !self.has_adopted_all && outcome != Err(Dropped::OutsideTheWorld);
@@ -150,7 +154,7 @@ impl Tracks {
                 None if self.has_adopted_all && !track.has_entity && !track.owes_removal => {
                     Parts::NONE
                 }
-                None if was_gone => Parts::ALL,
+                None if is_placed_again => Parts::ALL,
                 // Another name or type may be one that somebody has given the entity.
                 None => Parts::KIND,
             };
@@ -158,6 +162,10 @@ impl Tracks {
             track.parts_due = track.parts_due | changed;
             track.see(Sighting { a_second_on, lifetime, ..seen }, now);
             track.doubt.set(arrival != Arrival::Live);
+            if is_placed_again {
+                // Its new entity is made with every part, but a branch may still have the old one.
+                self.order.note_owed(&key, |it| it.parts = Parts::ALL);
+            }
             self.note_parts(&key);
         } else if is_followed || (has_room && may_be_left) {
             if is_followed && arrival == Arrival::OutOfOrder {
@@ -330,6 +338,7 @@ impl Tracks {
 
     /// Each call needs another tick than the last, since only a later tick supersedes.
     pub fn rows(&mut self, now: Duration, beat: Beat) -> Vec<KeyRow> {
+        self.next_tick = beat.tick.next();
         let is_new_speed = mem::replace(&mut self.speed, beat.speed) != beat.speed;
         let renewal_ticks = RENEWAL_SECONDS * self.world.tick_hz();
         let is_outdated = |said: Tick| is_new_speed || beat.tick.since(said) >= renewal_ticks;
@@ -448,7 +457,9 @@ impl Tracks {
 
     fn note_parts(&mut self, key: &EntityKey) {
         if let Some(track) = self.all.get(key) {
-            self.order.note_owed(key, |it| it.parts = track.parts_due | track.parts_sent);
+            let (parts, now) =
+                (track.parts_due | track.parts_sent, (self.world.id(), self.next_tick));
+            self.order.note_owed(key, |it| it.set_parts(parts, now));
         }
     }
 

@@ -3,7 +3,8 @@ use std::time::{Duration, Instant};
 use baton_client::{KeyRow, Statement};
 use baton_gateway::Beat;
 use baton_protocol::{
-    EntityKey, Kind, Label, LabelParts, Point, Tags, Tick, decode, encode, testing::Fixture,
+    Charter, EntityKey, Kind, Label, LabelParts, Parent, Point, Tags, Tick, decode, encode,
+    testing::Fixture,
 };
 use baton_setup::Projection;
 
@@ -765,6 +766,54 @@ fn a_marker_that_was_placed_again_before_its_entity_had_gone_gets_its_kind_after
     let mut next = successor(&mut earlier, Some(5));
     next.relabel(&key(), (Kind::Vehicle, &Label::BLANK), Duration::ZERO);
     assert_eq!(rows(&mut next, 9), [removal(9)]);
+}
+
+/// The same in a branch that has parted at this tick.
+fn in_a_branch(saved: &[Record], tick: u32, reported: Option<u32>) -> Tracks {
+    let part = |charter: &mut Charter| {
+        charter.parent = Some(Parent::new(tracks().world.id(), Tick(tick)));
+        charter.regions[0].genesis.tick = Tick(tick);
+    };
+    let branch = Fixture::with(1, 1, 1, |_, _| Vec::new(), part).world;
+    let mut next = Tracks::new(branch, saved.into(), Box::new(|_, _| Duration::ZERO));
+    reported.inspect(|it| next.adopt(key(), 300 * SECOND, Some(Tick(*it))));
+    next.finish_adopting();
+    next.recall(0, Duration::ZERO, |_| None);
+    next
+}
+
+#[test]
+fn a_branch_is_given_a_marker_and_its_name_only_if_it_parted_before_they_came() {
+    let name = "Engine 9".parse().ok();
+    let named = Label::from(LabelParts { name, ..Default::default() });
+    for is_placed_again in [false, true] {
+        let mut earlier = successor(&mut tracks(), None);
+        let seen = sighting(&earlier, 80);
+        let report = |tracks: &mut Tracks, tick| {
+            rows(tracks, tick).iter().for_each(|row| confirm(tracks, row));
+        };
+        mark(&mut earlier, 1, Some(seen.clone()));
+        report(&mut earlier, 3);
+        let placed = earlier.order.take_all();
+        let has_row = |tick| !rows(&mut in_a_branch(&placed, tick, None), 9).is_empty();
+        assert_eq!([2, 3].map(has_row), [true, false]);
+
+        if is_placed_again {
+            mark(&mut earlier, 2, None);
+        }
+        report(&mut earlier, 6);
+        mark(&mut earlier, 3, Some(Sighting { label: named.clone(), ..seen }));
+        report(&mut earlier, 7);
+        earlier.relabel(&key(), (Kind::Aircraft, &Label::BLANK), Duration::ZERO);
+        earlier.on_relabelled(&key(), true);
+        let saved = earlier.order.take_all();
+        let is_renamed = |mut next: Tracks| {
+            next.relabel(&key(), (Kind::Aircraft, &Label::BLANK), Duration::ZERO).is_some()
+        };
+        assert!(is_renamed(in_a_branch(&saved, 5, Some(3))));
+        assert!(!is_renamed(in_a_branch(&saved, 8, Some(7))), "somebody has erased its name");
+        assert!(!is_renamed(successor(&mut earlier, Some(7))));
+    }
 }
 
 #[test]
