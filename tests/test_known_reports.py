@@ -44,7 +44,6 @@ def spawn(x_m, **more):
     return {"spawn": {"kind": "vehicle", "at": {"x_m": x_m, "y_m": 500}, **more}}
 
 
-@known("R3600")
 def test_riders_who_are_removed_with_their_bus_have_arrived_at_the_shelter(make_world):
     world = make_world("--grid", "1x1", "--size", "2000x2000")
     gateway = world.gateway()
@@ -62,10 +61,9 @@ def test_riders_who_are_removed_with_their_bus_have_arrived_at_the_shelter(make_
     (hall,) = report(world)["areas"]
     last = hall["counts"][-1][-1]
     assert last["vehicles_removed"] == 10
-    demand(last["people_removed"] == 10, last)
+    assert last["people_removed"] == 10
 
 
-@known("R3601")
 def test_a_report_goes_on_beside_a_halted_region_or_says_that_it_does_not(make_world):
     world = make_world("--grid", "2x1", "--servers", 8)
     gateway = world.gateway()
@@ -92,11 +90,10 @@ def test_a_report_goes_on_beside_a_halted_region_or_says_that_it_does_not(make_w
     recorder.kill()
     told = report(world)
     header = html.parse(world.folder / "report.html").xpath("string(//header)")
-    says_so = told["stopped"] or told["gaps"] or re.search("halt|region 1", header)
-    demand(told["last_tick"] >= tick or says_so, f"it lacks tick {tick}: {header}")
+    assert told["last_tick"] >= tick or "region 1 ends early" in header
+    assert "region 1 ends early" in world.run("export", "kept", "all.parquet")
 
 
-@known("R3602")
 def test_the_timeline_has_an_evacuation_among_many_orders(make_world):
     world = make_world("--grid", "1x1", "--size", "2000x2000")
     gateway = world.gateway()
@@ -118,7 +115,7 @@ def test_the_timeline_has_an_evacuation_among_many_orders(make_world):
         apply(gateway, drives + labels, token)
     record(world)
     timeline = [it["words"] for it in report(world, gateway.tokens / "orders")["milestones"]]
-    demand(any("evacuate" in it for it in timeline), timeline)
+    assert any("evacuate" in it for it in timeline), timeline
 
 
 @pytest.fixture(scope="module")
@@ -141,15 +138,30 @@ def past(tmp_path_factory):
         yield SimpleNamespace(world=world, logs=gateway.tokens / "orders", last=last)
 
 
-@known("R3603")
 def test_an_opening_does_not_read_as_a_closure(past):
     lines = [it for it in past.world.run("orders", "kept").splitlines() if "Ann" in it]
     closure, opening = (re.split(r"\t| {2,}", it)[-1] for it in lines)
     assert "vehicle" in closure
-    demand(re.search("open|none|nothing|nobody", opening, re.IGNORECASE), opening)
+    assert opening == "open region 0"
 
 
-@known("R3604")
+def test_an_order_that_erases_something_says_so(make_world):
+    world = make_world("--grid", "1x1")
+    gateway = world.gateway()
+    ann, bus = add(world, gateway, "Ann", "--units", "all"), gateway.spawn("vehicle", 500, 500)
+    parts = [("invite", {}), ("label", {"name": ""}), ("label", {"tags": []})]
+    parts += [("set", {"attributes": ""}), ("label", {"type": "bus"})]
+    apply(gateway, [{verb: {"id": bus, **part}} for verb, part in parts], ann)
+    said = [re.split(r"\t| {2,}", it)[-1] for it in world.run("orders").splitlines()[1:]]
+    assert [it.replace(f"id {bus}", "it") for it in said] == [
+        "withdraw the invitation of it",
+        "label it, no name",
+        "label it, no tags",
+        "set it, no attributes",
+        'label it, type "bus"',
+    ]
+
+
 def test_an_order_in_two_copies_of_a_log_is_listed_once(past):
     def listed(*logs):
         orders = report(past.world, *logs, name=f"{len(logs)}.html")["orders"]["listed"]
@@ -157,18 +169,14 @@ def test_an_order_in_two_copies_of_a_log_is_listed_once(past):
 
     once = listed("tuesday")
     assert len(once) == 2
-    demand((twice := listed("monday", "tuesday")) == once, twice)
+    assert listed("monday", "tuesday") == once
 
 
-@known("R3606")
 def test_orders_finds_outcomes_in_two_recordings(past):
     for region in range(2):
         only = "--regions", region, "--unnamed", "--from", 0, "--until", past.last
         past.world.run("record", f"half-{region}", *only)
-    command = [BATON, "orders", "half-0", "--with", "half-1"]
-    ran = subprocess.run(command, cwd=past.world.folder, capture_output=True, text=True)
-    demand("unexpected argument '--with'" not in ran.stderr, ran.stderr)
-    orders = logged(past.world, "Bo", *command[2:])
+    orders = logged(past.world, "Bo", "half-0", "--with", "half-1")
     assert [bool(it["answer"]) for it in orders] == [True, True]
 
 

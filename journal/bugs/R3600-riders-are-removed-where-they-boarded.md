@@ -1,6 +1,6 @@
 # R3600. Riders who are removed with their bus are counted where they boarded
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of the operator's tools and one who directed an exercise, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `audit/src/orders.rs` and `happenings.rs` work out a leaver's place after the whole tick. Its vehicle has gone by then, so `carrier` falls back on the rider's own motion, which is where it boarded.
 
-**Proposed fix.** Have the replay give each leaver with the place that it had when it was taken out, and delete both tables of leavers.
+**Fix.** The replay notes each leaver's place as it takes it out, and a rider takes its vehicle's. Both readers' tables are gone.
 
-**Tests.** `test_riders_who_are_removed_with_their_bus_have_arrived_at_the_shelter` is expected to fail. No test shows the export's places.
+**Cost.** None.
+
+**Tests.** `test_riders_who_are_removed_with_their_bus_have_arrived_at_the_shelter`. No test shows the export's places.

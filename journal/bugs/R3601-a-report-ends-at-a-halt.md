@@ -1,6 +1,6 @@
 # R3601. A report silently ends where one region halted
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester who directed an exercise, on real processes.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `commands/report.rs` takes the last tick that all regions have. `export` and `audit` also stop there without naming the halt.
 
-**Proposed fix.** Have all three read one account of each region's believed ticks. Name the regions that end early, and list the others' later orders.
+**Fix.** The report and `export` name the regions whose recording ends over five seconds before another's, and say how far the others go.
 
-**Tests.** `test_a_report_goes_on_beside_a_halted_region_or_says_that_it_does_not` is expected to fail.
+**Left.** They still end there, since an entity's owner depends on its region's neighbours. `baton orders` has people's later orders, and `export` can take regions that are further away. `audit` says only which ticks it checked.
+
+**Cost.** None.
+
+**Tests.** `test_a_report_goes_on_beside_a_halted_region_or_says_that_it_does_not`.

@@ -1,6 +1,6 @@
 # R3603. `baton orders` shows an opening as a closure
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester who directed an exercise, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `baton/src/order_logs.rs` prints an order's fields, and drops the empty ones. The report uses these words too, for orders that are only in the log.
 
-**Proposed fix.** Word each verb properly, in one place for both commands.
+**Fix.** Where an empty field is the order, the words say so: `open region 0`, `withdraw the invitation of id 0` and `label id 0, no name`.
 
-**Tests.** `test_an_opening_does_not_read_as_a_closure` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_an_opening_does_not_read_as_a_closure` and `test_an_order_that_erases_something_says_so`.

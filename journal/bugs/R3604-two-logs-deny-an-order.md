@@ -1,6 +1,6 @@
 # R3604. Two copies of an order log make the report deny an applied order
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester who directed an exercise, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `report/order_book.rs` joins only a ticket's last line to its answer.
 
-**Proposed fix.** Keep one line for each ticket.
+**Fix.** A line that another file has already given is read once, whatever the files are called. That covers orders with no ticket too, and copies within one folder.
 
-**Tests.** `test_an_order_in_two_copies_of_a_log_is_listed_once` is expected to fail.
+**Cost.** The logs' lines are kept in memory while they are read.
+
+**Tests.** `test_an_order_in_two_copies_of_a_log_is_listed_once`.

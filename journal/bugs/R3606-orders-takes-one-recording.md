@@ -1,6 +1,6 @@
 # R3606. `baton orders` takes no second recording
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester who directed an exercise, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `commands/orders.rs` has a path of its own.
 
-**Proposed fix.** Give it the options of `RecordingPath`.
+**Fix.** It takes `--with`.
 
-**Tests.** `test_orders_finds_outcomes_in_two_recordings` is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_orders_finds_outcomes_in_two_recordings`.

@@ -1,7 +1,6 @@
 //! A region's events, each with the entity that it is about.
 
 use baton_protocol::{AgencyId, Entity, EntityId, Event, Outcome, Point, RegionId, Tick, Velocity};
-use rustc_hash::FxHashMap;
 
 use crate::{Owned, replay::Replay};
 
@@ -31,12 +30,10 @@ impl Happening {
 
 /// Replays one tick, and returns what happened in it.
 pub fn replay_tick(replay: &mut Replay, region: RegionId, events: Vec<Event>) -> Vec<Happening> {
-    let leavers = replay.tick_with_leavers(events.clone()).into_iter();
-    let leavers = FxHashMap::from_iter(leavers.map(|entity| (entity.id, entity)));
+    replay.tick_with_leavers(events.clone());
     let happening = |event| {
-        let entity = subject(&event).and_then(|id| replay.find(id).or(leavers.get(&id)));
-        let subject = entity
-            .map(|it| replay.listed(it))
+        let subject = subject(&event)
+            .and_then(|id| replay.last_seen(id))
             .map(|it| (it.entity.clone(), it.commander, it.position, it.velocity));
         Happening { tick: replay.now(), region, event, subject }
     };

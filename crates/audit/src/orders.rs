@@ -3,7 +3,6 @@
 use std::mem;
 
 use baton_protocol::{Entity, Event, Kind, Point, Status};
-use rustc_hash::FxHashMap;
 
 pub use crate::effect::{Answer, Effect, Guests};
 use crate::replay::Replay;
@@ -29,10 +28,9 @@ pub struct Deeds {
 pub(crate) fn add_tick(deeds: &mut Deeds, replay: &mut Replay, events: Vec<Event>) {
     let removed = |it: &Event| if let Event::Retired(id) = it { Some(*id) } else { None };
     let removed = Vec::from_iter(events.iter().filter_map(removed));
-    let leavers = replay.tick_with_leavers(events);
+    replay.tick_with_leavers(events);
     let answers = mem::take(&mut replay.facts.answers);
-    let leavers = FxHashMap::from_iter(leavers.iter().map(|entity| (entity.id, entity)));
-    let find = |id| replay.find(id).or(leavers.get(&id).copied()).cloned();
+    let find = |id| replay.last_seen(id).map(|it| it.entity.clone());
     let carrier = |it: &Entity| if let Status::Aboard(id) = it.status { Some(id) } else { None };
     let ordered = |answer: Answer| {
         let effect = answer.result.as_ref().ok();
@@ -43,6 +41,6 @@ pub(crate) fn add_tick(deeds: &mut Deeds, replay: &mut Replay, events: Vec<Event
         Ordered { subject: effect.and_then(Effect::entity).and_then(find), vehicle, answer }
     };
     deeds.orders.extend(answers.into_iter().map(ordered));
-    let removed = removed.iter().filter_map(|id| leavers.get(id));
-    deeds.removals.extend(removed.map(|it| (it.kind, replay.listed(it).position)));
+    let removed = removed.iter().filter_map(|id| replay.leaver(*id));
+    deeds.removals.extend(removed.map(|it| (it.entity.kind, it.position)));
 }

@@ -27,7 +27,7 @@ use std::{
 };
 
 use baton_protocol::*;
-use rustc_hash::FxHasher;
+use rustc_hash::{FxHashMap, FxHasher};
 
 use self::{
     borders::{Border, take_records},
@@ -97,8 +97,8 @@ pub struct Replay {
     budgets: Vec<MotionBudget>,
     claims_max: u32,
     handoffs: HandoffCounts,
-    /// Those that have been taken out in this tick, if anyone wants to know.
-    leavers: Option<Vec<Entity>>,
+    /// Those that have been taken out in the last tick, each with its place and velocity then, if anyone wants to know.
+    leavers: Option<FxHashMap<EntityId, (Entity, Point, Velocity)>>,
     /// Those of the block's ticks so far.
     index_roots: Vec<Hash>,
     pub facts: Facts,
@@ -231,6 +231,7 @@ impl Replay {
 
     pub fn tick(&mut self, events: Vec<Event>) {
         self.now = self.now.next();
+        self.leavers.iter_mut().for_each(FxHashMap::clear);
         self.barred.retain(|_, tick| *tick > self.now);
         if self.edition().plays_format10() {
             self.format10_from = self.format10_from.min(self.now);
@@ -254,11 +255,21 @@ impl Replay {
         self.live.index.end_tick(self.now);
     }
 
-    /// The same, and returns each entity that it has released or retired, as that last was.
-    pub fn tick_with_leavers(&mut self, events: Vec<Event>) -> Vec<Entity> {
-        self.leavers = Some(Vec::new());
+    /// The same, and from now on it notes each entity that a tick releases or retires.
+    pub fn tick_with_leavers(&mut self, events: Vec<Event>) {
+        self.leavers.get_or_insert_default();
         self.tick(events);
-        self.leavers.take().unwrap_or_default()
+    }
+
+    /// An entity as it left in the last tick.
+    pub fn leaver(&self, id: EntityId) -> Option<Owned<'_>> {
+        let (entity, position, velocity) = self.leavers.as_ref()?.get(&id)?;
+        Some(self.owned(entity, *position, *velocity))
+    }
+
+    /// An entity as it is, or else as it left in the last tick.
+    pub fn last_seen(&self, id: EntityId) -> Option<Owned<'_>> {
+        self.find(id).map(|it| self.listed(it)).or_else(|| self.leaver(id))
     }
 
     /// Ends the replay, and makes the checks that would otherwise wait for each entity's next
@@ -361,7 +372,13 @@ impl Replay {
 
     fn take(&mut self, id: EntityId) -> Option<Entity> {
         let entity = self.live.take(id).inspect(|slot| self.check_stayed(slot))?.entity;
-        self.leavers.iter_mut().for_each(|leavers| leavers.push(entity.clone()));
+        if self.leavers.is_some() {
+            // A vehicle that is released is taken out before its riders.
+            let vehicle =
+                if let Status::Aboard(id) = entity.status { self.last_seen(id) } else { None };
+            let Owned { position, velocity, .. } = vehicle.unwrap_or_else(|| self.listed(&entity));
+            self.leavers.get_or_insert_default().insert(id, (entity.clone(), position, velocity));
+        }
         Some(entity)
     }
 

@@ -52,6 +52,9 @@ pub enum TimelineError {
     Spoilt { region: RegionId, reached: Option<Tick> },
 }
 
+/// A recorder that is stopped leaves its regions less far apart.
+const RAGGED_SECONDS: u32 = 5;
+
 /// Shows some regions of a recording at any of its ticks. It replays them from their last checkpoints, or
 /// goes on from the last tick that it showed if that is about as near.
 ///
@@ -203,6 +206,21 @@ impl Timeline {
     pub fn last_tick(&self) -> Result<Tick, TimelineError> {
         self.recording.require_undamaged()?;
         believed_end(&self.recording, &self.stretches[self.stretches.len() - 1])
+    }
+
+    /// Why the timeline ends before the recording does, if some of its regions go on for much longer than others.
+    pub fn early_end(&self) -> Option<String> {
+        let end_of = |it: &RegionId| Some(self.recording.stretches(&[*it]).last()?.ticks.end);
+        let furthest = self.shown.iter().filter_map(end_of).max()?;
+        let early = furthest.minus(RAGGED_SECONDS * self.recording.world().tick_hz());
+        let short = Vec::from_iter(self.replayed.iter().filter(|it| end_of(it) < Some(early)));
+        (!short.is_empty()).then(|| {
+            format!(
+                "the recording of {} ends early, as it does at a halt. Others go on to tick {furthest}, and \
+                 `baton orders` has people's later orders",
+                region_list(short.into_iter().copied())
+            )
+        })
     }
 
     pub fn at(&mut self, tick: Tick) -> Result<Scene<'_>, TimelineError> {

@@ -75,6 +75,9 @@ struct Exported {
     times_proven_until: Tick,
     #[serde(skip)]
     doubt_of_times: Option<String>,
+    /// Why it ends before the recording does, with no `--to`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stopped: Option<String>,
     /// With the gaps that lie among the ticks that were asked for.
     #[serde(flatten)]
     omissions: Omissions,
@@ -129,6 +132,7 @@ impl Export {
             rows,
             times_proven_until,
             doubt_of_times,
+            stopped: timeline.early_end().filter(|_| to.is_none()),
             omissions,
         })?;
         Ok(ExitCode::SUCCESS)
@@ -182,6 +186,7 @@ impl fmt::Display for Exported {
         let Self { first_tick, last_tick, rows, doubt_of_times, omissions, .. } = self;
         writeln!(f, "{rows} rows, for ticks {first_tick} to {last_tick}")?;
         doubt_of_times.iter().try_for_each(|doubt| writeln!(f, "TIMES: {doubt}"))?;
+        self.stopped.iter().try_for_each(|why| writeln!(f, "STOPPED: {why}"))?;
         omissions.fmt(f)
     }
 }

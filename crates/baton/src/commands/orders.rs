@@ -27,6 +27,9 @@ not logged.")]
 pub struct Orders {
     /// A recording, which says when each took effect
     recording: Option<PathBuf>,
+    /// Another recording of the same world, for the regions and ticks that the first lacks. It can be repeated
+    #[arg(long = "with", value_name = "FOLDER", requires = "recording")]
+    others: Vec<PathBuf>,
     // Off by default, as the same option in crates/baton/src/recording_path.rs explains. See
     // journal/bugs/K35-old-modes-and-advisories.md.
     /// Read a recording that other users of this machine can read too
@@ -63,11 +66,11 @@ struct Answer {
 impl Orders {
     pub fn run(self) -> Result<ExitCode> {
         let (world, _) = open_world(&self.folder.world)?;
-        let logged = read_logs(&LoggedOrder::folder_in(&self.folder.path()?, &world))?;
+        let logged = read_logs([LoggedOrder::folder_in(&self.folder.path()?, &world)])?;
         let orders = logged.into_iter().map(|logged| Row { logged, answer: None }).collect();
         let mut account = Account { orders, omissions: None };
         if let Some(folder) = self.recording {
-            let mut path = RecordingPath::new(folder, Vec::new(), self.folder.world, false);
+            let mut path = RecordingPath::new(folder, self.others, self.folder.world, false);
             path.shared = self.shared;
             let open = path.open()?;
             let recording = Recording::open(&open.world, open.source())?;

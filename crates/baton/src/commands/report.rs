@@ -6,6 +6,7 @@ mod order_book;
 mod page;
 mod plot;
 mod reading;
+mod turns;
 mod wording;
 
 use std::{collections::BTreeSet, fmt, io::Write, path::PathBuf, process::ExitCode};
@@ -95,7 +96,7 @@ impl Report {
             orders,
             areas,
             audit,
-            stopped,
+            stopped: stopped.or_else(|| timeline.early_end()),
             doubt_of_times: schedules.doubt(ticks.end),
             omissions: Omissions::of(&recording, gaps),
         };
@@ -115,8 +116,7 @@ impl Report {
                 None => remark(format!("{} has no log of this world.", given.display())),
             }
         }
-        let logs = folders.iter().map(|folder| read_logs(folder)).collect::<Result<Vec<_>>>()?;
-        Ok(logs.into_iter().flatten().collect())
+        read_logs(folders)
     }
 }
 

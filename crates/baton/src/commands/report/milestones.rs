@@ -31,9 +31,7 @@ pub fn milestones(
         all.push((gap.after, "A gap in the recording begins".into()));
         all.push((gap.until, "The gap ends".into()));
     }
-    let told = orders.listed.iter().chain(orders.bulk.iter().flat_map(|it| &it.listed));
-    let told = told.filter(|it| it.is_milestone);
-    all.extend(told.map(|it| (it.tick, format!("{}: {}", it.agency, it.words))));
+    all.extend(orders.milestones.iter().cloned());
     for area in areas.iter().filter(|it| it.is_zone() || it.is_shelter()) {
         all.extend(
             area.redrawn_by.iter().map(|it| (*it, format!("{} has a new outline", area.name))),

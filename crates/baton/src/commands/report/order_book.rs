@@ -15,7 +15,10 @@ use baton_protocol::{
 };
 use serde::Serialize;
 
-use super::wording::{Action, Wording};
+use super::{
+    turns::Turns,
+    wording::{Action, Wording},
+};
 use crate::{
     order_logs::{command_of, in_words},
     view::agency_name,
@@ -33,9 +36,6 @@ pub struct Order {
     pub person: Option<String>,
     pub action: Action,
     pub words: String,
-    /// Whether it belongs on the timeline too.
-    #[serde(skip)]
-    pub is_milestone: bool,
     #[serde(skip)]
     number: u64,
 }
@@ -64,6 +64,9 @@ pub struct Orders {
     /// How many had been applied at each count, in runs between gaps.
     #[serde(skip)]
     pub totals: Vec<Vec<(Tick, u64)>>,
+    /// Those that belong on the timeline too.
+    #[serde(skip)]
+    pub milestones: Vec<(Tick, String)>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -91,6 +94,7 @@ pub struct OrderBook<'a> {
     logged: Vec<(LoggedOrder, bool)>,
     places: HashMap<CommandId, usize>,
     series: BTreeMap<Sort, Series>,
+    turns: Turns,
     entered: u64,
     listed: usize,
     orders: Orders,
@@ -105,6 +109,7 @@ impl<'a> OrderBook<'a> {
             places: ids.collect(),
             logged: logged.into_iter().map(|it| (it, false)).collect(),
             series: BTreeMap::new(),
+            turns: Turns::default(),
             entered: 0,
             listed: 0,
             orders: Orders::default(),
@@ -130,7 +135,11 @@ impl<'a> OrderBook<'a> {
             Action::Rejected => &mut self.orders.rejected,
             _ => &mut self.orders.applied,
         } += 1;
-        let is_milestone = self.wording.take_note(ordered);
+        if self.wording.take_note(ordered) {
+            let (agency, words) =
+                (agency_name(self.world, id.agency), self.wording.of(ordered, action));
+            self.turns.note((id.agency, id.client, action), tick, format!("{agency}: {words}"));
+        }
         let label = |it: &Entity| (it.extras.label.priority, it.extras.label.r#type.clone());
         let sort = Sort {
             agency: id.agency,
@@ -140,7 +149,7 @@ impl<'a> OrderBook<'a> {
             label: ordered.subject.as_ref().map(label),
             client: Some(id.client),
         };
-        self.enter(sort, tick, is_milestone, |book| {
+        self.enter(sort, tick, |book| {
             let words = book.wording.of(ordered, action);
             match place.filter(|_| action == Action::Rejected) {
                 Some(place) => format!("{words}. It was: {}", book.as_logged(place)),
@@ -162,10 +171,10 @@ impl<'a> OrderBook<'a> {
             let (person, action) = (Some(person.clone()), Action::Logged);
             let fate = if ticket.is_some() { "Not in the recording" } else { "Only logged" };
             let sort = Sort { agency, person, action, kind: None, label: None, client: None };
-            self.enter(sort, tick, false, |book| format!("{fate}: {}", book.as_logged(place)));
+            self.enter(sort, tick, |book| format!("{fate}: {}", book.as_logged(place)));
         }
         self.make_room();
-        let mut orders = self.orders;
+        let mut orders = Orders { milestones: self.turns.into_milestones(), ..self.orders };
         for (sort, series) in self.series {
             match series.listed {
                 Some(listed) if series.count <= BURST_MAX => orders.listed.extend(listed),
@@ -186,13 +195,7 @@ impl<'a> OrderBook<'a> {
         format!("{:.200}", in_words(&self.logged[place].0.order))
     }
 
-    fn enter(
-        &mut self,
-        sort: Sort,
-        tick: Tick,
-        is_milestone: bool,
-        words: impl Fn(&Self) -> String,
-    ) {
+    fn enter(&mut self, sort: Sort, tick: Tick, words: impl Fn(&Self) -> String) {
         self.entered += 1;
         let has_room = self.series.get(&sort).is_none_or(|it| it.listed.is_some());
         let order = has_room.then(|| Order {
@@ -201,7 +204,6 @@ impl<'a> OrderBook<'a> {
             person: sort.person.clone(),
             action: sort.action,
             words: words(self),
-            is_milestone,
             number: self.entered,
         });
         let new = || Series { count: 0, ticks: Span::NONE, listed: Some(Vec::new()) };
