@@ -151,7 +151,6 @@ def test_a_replay_has_the_border_that_a_split_held(cut_world):
     demand(region["held_borders"], region)
 
 
-@known("T3614")
 def test_status_is_unwell_while_a_split_holds_a_border(cut_world):
     world, _ = split_with_a_held_truck(cut_world)
     time.sleep(10)
@@ -160,7 +159,13 @@ def test_status_is_unwell_while_a_split_holds_a_border(cut_world):
         ran = attempt(world, "status", "--json")
         return ran.returncode == 0 and json.loads(ran.stdout)["regions"][0]["held_borders"]
 
-    demand(not within(30, is_said_to_be_well), "it exits with 0, and lists a held border")
+    assert not within(30, is_said_to_be_well), "it exits with 0, and lists a held border"
+
+    def names_the_border():
+        ran = attempt(world, "status")
+        return ran.returncode == 1 and "for crossings from region 0 to 1\n" in ran.stdout
+
+    eventually(names_the_border, "the border to be named")
 
 
 @known("G3651")

@@ -1,6 +1,6 @@
 # T3614. `baton status` exits with 0 in a split
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of faults and recovery at full size, on real processes.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `commands/status.rs` looks only at quorums, stalls and seats.
 
-**Proposed fix.** Report how long a border's oldest release has been open. Exit with 1 beyond 3 s, and name the neighbours that cannot reach each other.
+**Fix.** It exits with 1, says `HELD` and names each border that more than f replicas of its source call overdue. The JSON has them as `overdue_borders`.
+Replicas already said so once a release had waited for `open_ticks`, which is 2 s, so no message changed. A fast world passes that in a moment, so the border must be overdue in every answer for a second.
+While the clock stands still no border counts, since a split that has healed cannot be told from one that lasts.
 
-**Tests.** `test_status_is_unwell_while_a_split_holds_a_border` is expected to fail.
+**Cost.** With an overdue border the command takes a second longer. A split that nothing has tried to cross still shows nothing.
+
+**Tests.** `test_status_is_unwell_while_a_split_holds_a_border`.
