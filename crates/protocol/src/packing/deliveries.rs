@@ -12,7 +12,7 @@ use super::{
     notices::{pack_notices, unpack_notices},
 };
 use crate::{
-    CertifiedBlock, Commit, Delivery, Hash, Hashed, Header, Notices, Seal, Summary, World,
+    CertifiedBlock, Commit, Delivery, Domain, Hash, Hashed, Header, Notices, Seal, Summary, World,
     encoded_len, hash_changes, hash_with_notices, pack_changes,
 };
 
@@ -126,11 +126,15 @@ impl Content {
 }
 
 impl Unpacker<'_> {
-    pub(super) fn position_and_events(&mut self) -> Unpacked<(Position, Bytes)> {
+    pub(super) fn position_and_events(
+        &mut self,
+        notices: Option<&mut Notices>,
+    ) -> Unpacked<(Position, Bytes)> {
         let at = self.position()?;
         let length = self.input.number(Field::Length)?;
         let (events, room) = (self.input.bytes(length)?, self.input.allowance());
-        let (changes, effort) = unpack_counted(self.world, at.region, at.first_tick, events, room);
+        let (changes, effort) =
+            unpack_counted(self.world, (at.region, at.first_tick), events, room, notices);
         let exerted = self.input.exert(effort);
         // Events that fail to unpack may have taken any amount of work.
         self.charge(changes.as_ref().map_or(room, Vec::len))?;
@@ -138,8 +142,10 @@ impl Unpacker<'_> {
     }
 
     fn header_and_events(&mut self) -> Unpacked<(Hashed<Header>, Bytes)> {
-        let (at, changes) = self.position_and_events()?;
-        let implied = Implied { changes: Some(hash_changes(&changes)), ..Implied::default() };
+        let mut notices = Notices::new();
+        let (at, changes) = self.position_and_events(Some(&mut notices))?;
+        let hash = hash_with_notices(Hash::of_bytes(Domain::Changes, &changes), &notices);
+        let implied = Implied { changes: Some(hash), ..Implied::default() };
         Ok((self.header_at(at, implied)?, changes))
     }
 

@@ -51,7 +51,7 @@ impl Pack for Run {
 
     fn unpack(from: &mut Unpacker) -> Unpacked<Self> {
         let mut ancestors = from.list(|from| {
-            let (at, changes) = from.position_and_events()?;
+            let (at, changes) = from.position_and_events(None)?;
             Ok((from.header_at(at, Implied::default())?, changes))
         })?;
         let (header, changes) = ancestors.pop().ok_or(UnpackError::Malformed)?;

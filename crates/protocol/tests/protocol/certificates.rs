@@ -203,6 +203,32 @@ fn a_block_needs_both_its_certificate_and_the_changes_that_its_header_names() {
 }
 
 #[test]
+fn a_block_that_is_decoded_before_it_is_hashed_gets_the_same_verdict() {
+    let fixture = fixture(1);
+    let released = |n| Event::Settled {
+        to: RegionId(1),
+        number: n,
+        id: EntityId(n),
+        verdict: Verdict::Refuse(Refusal::Closed),
+    };
+    let ticks = |count, each| encode(&vec![Vec::from_iter((0..each).map(released)); count]);
+    for changes in [ticks(3, 2), ticks(3, 20_000), ticks(2, 2), b"changes".into()] {
+        let genuine = certified(&fixture, changes);
+        let changes: [Change<CertifiedBlock>; 4] = [
+            |_| {},
+            |block| block.changes = encode(&vec![vec![Event::Retired(EntityId(1))]; 3]).into(),
+            |block| block.changes.clear(),
+            |block| Arc::make_mut(&mut block.commit).certificate.round.0 += 1,
+        ];
+        for block in changes.map(|change| changed(&genuine, change)) {
+            let due = verifier(&fixture).block(block.clone()).map(|it| (it.ticks().ok(), it));
+            let got = verifier(&fixture).block_with_ticks(block);
+            assert_eq!(got.map(|(block, ticks)| (ticks.ok(), block)), due);
+        }
+    }
+}
+
+#[test]
 fn a_blocks_changes_have_one_list_for_each_of_its_ticks() {
     let fixture = fixture(1);
     let list = |n| vec![Event::Retired(EntityId(n))];
