@@ -67,6 +67,7 @@ mod status;
 mod submit;
 mod ticket;
 mod tuning;
+mod unread;
 mod update;
 mod verdicts;
 

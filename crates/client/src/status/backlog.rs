@@ -102,7 +102,7 @@ mod tests {
                 let frame = || LinkEvent::Frame(link, encode(&Response::Drafts(Vec::new())).into());
                 session.handle(now, LinkEvent::Up(link), &mut Nowhere);
                 session.handle(now, frame(), &mut Nowhere);
-                session.unread.insert(world.edition().agency_of(*server), [frame()].into());
+                session.unread.push(&world, frame());
             }
             assert_eq!(session.behind_with(now, &silent.map(|it| (it, None))), excused);
         }
