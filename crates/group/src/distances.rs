@@ -48,7 +48,7 @@ impl Distances {
         let theirs = self.of_all_but(turn, turn.me.seat)[2 * turn.me.world.f() - 1];
         let needed = theirs.min(measured(turn).max().unwrap_or_default());
         let longest = unless_alike(turn, needed.max(self.of(turn, turn.me.seat)));
-        turn.timetable.planned_for(longest.max(turn.timeouts.round_trip()))
+        turn.timetable.planned_for(longest.max(turn.timeouts.round_trip())).with_head_start()
     }
 
     /// The latest timetable that this proposer keeps to, if it is honest, and how much longer than it
@@ -66,7 +66,8 @@ impl Distances {
     /// raise its round trip above some honest member's.
     pub fn earliest_plan<'a>(&self, turn: &Turn<'a>, proposer: Seat) -> Timetable<'a> {
         let theirs = self.of_all_but(turn, proposer)[2 * turn.me.world.f()];
-        turn.timetable.planned_for(unless_alike(turn, theirs).max(turn.timeouts.round_trip()))
+        let longest = unless_alike(turn, theirs).max(turn.timeouts.round_trip());
+        turn.timetable.planned_for(longest).with_head_start()
     }
 
     /// This member's round trip. One that tells none is as far from all its mates as from us.

@@ -227,9 +227,10 @@ impl Pacemaker {
     }
 
     /// What the mempools need in order to find a block's [`Fairness`]: the probes that follow what they
-    /// forward, and the moment after which an input may be left out.
+    /// forward, and the moment after which an input may be left out. The queues that call for a head start
+    /// may hold an input up on its way to the leader, and the leader may have taken a longer one than we would.
     pub fn for_review(&mut self, turn: &Turn, arrival: &Arrival) -> (&mut Probes, Moment) {
-        let cutoff = arrival.at - self.watch.allowance(turn);
+        let cutoff = arrival.at - (self.watch.allowance(turn) + turn.timeouts.head_start());
         (&mut self.watch.probes, cutoff)
     }
 

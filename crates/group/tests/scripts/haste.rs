@@ -81,6 +81,17 @@ fn a_late_chain_still_sends_previews() {
 }
 
 #[test]
+fn a_chain_that_is_punctual_only_by_its_head_start_counts_as_late() {
+    let mut story = distant(&PROCESSION);
+    for number in 1..=16 {
+        story.run_ticks(2);
+        let round_trip_ms = if number % 8 == 0 { 30 } else { 130 };
+        [A, B, C, D].into_iter().for_each(|it| story.measure(it, |_| (round_trip_ms, 0)));
+    }
+    assert!(is_late(&mut story));
+}
+
+#[test]
 fn a_few_late_blocks_change_nothing() {
     let mut story = distant(&PROCESSION);
     fall_behind(&mut story, 3);

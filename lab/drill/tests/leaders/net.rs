@@ -152,12 +152,19 @@ impl Net {
     /// The world stands still for a second. Two seconds pass in all.
     pub fn pause_world(&mut self) {
         for change in [ClockChange::Pause, ClockChange::Resume(None)] {
-            let (node, now_us) = (self.node(1), self.unix_us());
-            let draft = node.clock().draft(node.world(), change, now_us + 500_000);
-            let request = Request::Motion(self.fixture.agree(draft));
-            (0..self.testnet.machines.len() as u16).for_each(|to| self.request(0, to, &request));
+            self.change_clock(change, 500_000);
             self.run(20 * TICK);
         }
+    }
+
+    /// Asks for a change after so long. Returns the tick that would be due by then without it.
+    pub fn change_clock(&mut self, change: ClockChange, notice_us: i64) -> Tick {
+        let (node, at_us) = (self.node(1), self.unix_us() + notice_us);
+        let tick = node.clock().in_force(node.world()).tick_at(at_us);
+        let draft = node.clock().draft(node.world(), change, at_us);
+        let request = Request::Motion(self.fixture.agree(draft));
+        (0..self.testnet.machines.len() as u16).for_each(|to| self.request(0, to, &request));
+        tick
     }
 
     /// The tick that is due. Unlike `present`, it allows for pauses.

@@ -4,7 +4,10 @@ use baton_protocol::testing::Fixture;
 use baton_region::StandardRules;
 
 use super::*;
-use crate::{Member, Peers};
+use crate::{
+    Heartbeat, Member, Peers,
+    tuning::{HEAD_START_MAX, HEARTBEAT_EVERY},
+};
 
 /// It is due at 500 ms.
 const TICK: Tick = Tick(10);
@@ -17,6 +20,55 @@ fn with_round_trip<T>(ms: u64, ask: impl FnOnce(Timetable) -> T) -> T {
     let mut timing = Peers::default().timing(&me.unwrap(), start);
     timing.round_trip = Duration::from_millis(ms);
     ask(Timetable::new(world.first_schedule(), timing))
+}
+
+/// The head start in ms of a server whose mates are so far away, and whose heartbeats wait so long in queues.
+/// One in eight does not wait. A mate with no wait is silent.
+fn head_start_ms(round_trip_ms: u64, waits_ms: [Option<u64>; 3]) -> u128 {
+    let world = Fixture::grid(1, 1, 1).world;
+    let me = Member::new(world, Arc::new(StandardRules), RegionId(0), ServerId(0), 0).unwrap();
+    let (mut peers, mut now) = (Peers::new(me.mates.clone()), Moment(10_000_000));
+    for number in 0..80 {
+        now = now + HEARTBEAT_EVERY;
+        for (mate, wait_ms) in me.mates.iter().zip(waits_ms) {
+            let Some(wait_ms) = wait_ms else { continue };
+            let took_ms = round_trip_ms + if number % 8 == 0 { 0 } else { wait_ms };
+            let sent = Peers::default().heartbeat(me.server, Now { steady: now, unix_us: 0 }, None);
+            let echo_us = Some(now.0 - 1_000 * took_ms);
+            peers.on_frame(*mate, now);
+            peers.on_heartbeat(*mate, now, &Heartbeat { echo_us, ..sent });
+        }
+    }
+    peers.timing(&me, Now { steady: now, unix_us: 0 }).head_start.as_millis()
+}
+
+#[test]
+fn a_liar_cannot_move_the_head_start_beyond_what_its_honest_mates_give() {
+    let liars = [Some(0), Some(5_000), None];
+    assert_eq!(liars.map(|liar| head_start_ms(30, [Some(2), Some(2), liar])), [0; 3]);
+    let [least, most] = [14, 28].map(|ms| head_start_ms(30, [Some(ms); 3]));
+    assert!(0 < least && least < most);
+    let moved = liars.map(|liar| head_start_ms(30, [Some(14), liar, Some(28)]));
+    assert_eq!(moved, [least, most, most]);
+}
+
+/// So no lock reaches further past a pause than that of a group which is that much further apart.
+#[test]
+fn the_head_start_is_bounded_and_is_only_for_distant_groups() {
+    let head_starts = [30, 1].map(|ms| head_start_ms(ms, [Some(5_000); 3]));
+    assert_eq!(head_starts, [HEAD_START_MAX.as_millis(), 0]);
+}
+
+#[test]
+fn a_head_start_moves_the_proposal_and_not_the_time_by_which_it_is_expected() {
+    let steps = |it: Timetable| {
+        let mut timing = it.timing;
+        timing.head_start = HEAD_START_MAX;
+        let it = Timetable::new(it.schedule, timing);
+        let proposed = it.with_head_start().proposal_time(TICK, Weight::default());
+        [it.pooling_time(TICK), proposed, it.expected(Moment(0), TICK)].map(|it| it.0 / 1_000)
+    };
+    assert_eq!(with_round_trip(30, steps), [350, 357, 476]);
 }
 
 #[test]
