@@ -179,16 +179,37 @@ pub struct Motion {
 impl BorshSerialize for Motion {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { from, velocity, since, until, leg } = *self;
-        let mut bytes = [0; 26];
-        let numbers = [from.x, from.y, velocity.x, velocity.y, since.0 as i32, until.0 as i32];
-        bytes[..24].copy_from_slice(numbers.map(i32::to_le_bytes).as_flattened());
-        bytes[24..].copy_from_slice(&leg.to_le_bytes());
+        let mut bytes = [0; Self::BYTES];
+        self.write_to(&mut bytes);
         writer.write_all(&bytes)
     }
 }
 
 impl Motion {
+    /// Its length in Borsh.
+    pub(crate) const BYTES: usize = 26;
+
+    #[inline(always)]
+    pub(crate) fn write_to(&self, bytes: &mut [u8; Self::BYTES]) {
+        let Self { from, velocity, since, until, leg } = *self;
+        let (words, rest) = bytes.as_chunks_mut();
+        let numbers = [from.x, from.y, velocity.x, velocity.y, since.0 as i32, until.0 as i32];
+        words.iter_mut().zip(numbers).for_each(|(word, number)| *word = number.to_le_bytes());
+        rest.copy_from_slice(&leg.to_le_bytes());
+    }
+
+    #[inline(always)]
+    pub(crate) fn read_from(bytes: &[u8; Self::BYTES]) -> Self {
+        let number = |place: usize| i32::from_le_bytes(bytes.as_chunks().0[place]);
+        Self {
+            from: Point { x: number(0), y: number(1) },
+            velocity: Velocity { x: number(2), y: number(3) },
+            since: Tick(number(4) as u32),
+            until: Tick(number(5) as u32),
+            leg: u16::from_le_bytes([bytes[24], bytes[25]]),
+        }
+    }
+
     pub fn still(at: Point, since: Tick) -> Self {
         Self { from: at, velocity: Velocity::default(), since, until: Tick::NEVER, leg: 0 }
     }

@@ -120,6 +120,9 @@ pub enum Event {
     },
 }
 
+/// The tag of [`Event::Moved`] in Borsh.
+const MOVED: u8 = 0;
+
 impl Event {
     /// Encodes an [`Event::Arrived`] from its parts, which spares each arrival a copy and an allocation.
     pub fn encode_arrival(
@@ -131,23 +134,46 @@ impl Event {
         encode_into(&(ARRIVED, from, number, entity, riders), bytes);
     }
 
-    /// Takes the next event off encoded ones. Most are turns, whose fixed length spares a check of the
-    /// bounds for each field.
+    /// Encodes an [`Event::Moved`] in its place. Copying it there would read it before it is written out,
+    /// and so wait for every cache miss of the writes before.
+    #[inline]
+    pub fn encode_move(id: EntityId, motion: &Motion, bytes: &mut Vec<u8>) {
+        bytes.push(MOVED);
+        bytes.extend_from_slice(&id.0.to_le_bytes());
+        bytes.extend_from_slice(&[0; Motion::BYTES]);
+        motion.write_to(bytes.last_chunk_mut().expect("it has just been added"));
+    }
+
+    /// Takes the next event off encoded ones, if it is an [`Event::Moved`]. Most are, and their fixed
+    /// length spares a check of the bounds for each field.
     #[inline(always)]
-    pub(crate) fn take_from(bytes: &mut &[u8]) -> Option<Self> {
-        const MOVED_BYTES: usize = 35;
-        let Some(([0, fields @ ..], rest)) = bytes.split_first_chunk::<MOVED_BYTES>() else {
-            return Self::deserialize(bytes).ok();
-        };
-        let (id, motion) = BorshDeserialize::deserialize(&mut &fields[..]).ok()?;
+    pub(crate) fn take_move(bytes: &mut &[u8]) -> Option<(EntityId, Motion)> {
+        let (id, rest) = bytes.strip_prefix(&[MOVED])?.split_first_chunk()?;
+        let (motion, rest) = rest.split_first_chunk()?;
         *bytes = rest;
-        Some(Self::Moved { id, motion })
+        Some((EntityId(u64::from_le_bytes(*id)), Motion::read_from(motion)))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_move_is_written_and_read_as_borsh_would() {
+        let (from, velocity) = (Point { x: -1, y: 2 }, Velocity { x: 3, y: i32::MIN });
+        let motion = Motion { from, velocity, since: Tick(5), until: Tick::NEVER, leg: 0x0708 };
+        let (id, mut bytes) = (EntityId(u64::MAX - 9), Vec::new());
+        Event::encode_move(id, &motion, &mut bytes);
+        assert_eq!(decode::<Event>(&bytes).unwrap(), Event::Moved { id, motion });
+        let mut rest = &bytes[..];
+        assert_eq!((Event::take_move(&mut rest), rest.len()), (Some((id, motion)), 0));
+        let other = encode(&Event::Waiting { id, motion, status: Status::Free });
+        for whole in [&other, &bytes[..bytes.len() - 1]] {
+            let mut rest = whole;
+            assert_eq!((Event::take_move(&mut rest), rest), (None, whole));
+        }
+    }
 
     #[test]
     fn an_arrival_has_the_same_bytes_when_it_is_encoded_from_its_parts() {

@@ -3,8 +3,7 @@
 use super::{Field, Packer, Unpacked, Unpacker, guesses::Likeness};
 use crate::*;
 
-/// In Borsh: a motion, and an entity without its invitation, plan, motion, status or attributes.
-const MOTION_BYTES: usize = 26;
+/// In Borsh: an entity without its invitation, plan, motion, status or attributes.
 const ENTITY_BYTES: usize = 23;
 /// A coordinate this near an edge of its region is given from that edge. Crossings are all there.
 const EDGE_MM: i32 = 2_048;
@@ -153,7 +152,7 @@ impl Unpacker<'_> {
     }
 
     pub(super) fn motion(&mut self, speed: Option<u32>) -> Unpacked<Motion> {
-        self.charge(MOTION_BYTES)?;
+        self.charge(Motion::BYTES)?;
         let (from, tick) = (self.point()?, self.guess.tick);
         let x = self.input.near(Field::Velocity, 0)?;
         let y = match speed.filter(|_| x != 0) {
