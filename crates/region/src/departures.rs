@@ -13,6 +13,7 @@ use crate::crossings::Crossing;
 /// What a table of 32,768 places holds. One that is full is left as it is, so the table that a crowd
 /// writes to stays in the cache, and no tick has to move a large one.
 const TABLE_DEPARTURES_MAX: usize = 28_672;
+const LATEST_MAX: usize = 32;
 
 struct Table {
     began: Tick,
@@ -23,6 +24,8 @@ struct Table {
 pub(crate) struct Departures {
     /// The newest first.
     tables: VecDeque<Table>,
+    /// What has yet to enter the newest table, in order. Several enter at once, so that their cache misses overlap.
+    latest: Vec<(EntityId, (u32, RegionId))>,
     hasher: FixedState,
 }
 
@@ -38,13 +41,23 @@ impl Departures {
     pub fn add(&mut self, Crossing { id, hops, to, .. }: Crossing, now: Tick) {
         match self.tables.front().map(|table| table.by_entity.len()) {
             None => self.begin_table(now, 0),
-            Some(TABLE_DEPARTURES_MAX) => self.begin_table(now, TABLE_DEPARTURES_MAX),
+            Some(held) if held + self.latest.len() >= TABLE_DEPARTURES_MAX => {
+                self.begin_table(now, TABLE_DEPARTURES_MAX)
+            }
+            Some(_) if self.latest.len() == LATEST_MAX => self.enter_latest(),
             Some(_) => {}
         }
-        self.tables[0].by_entity.insert(id, (hops, to));
+        self.latest.push((id, (hops, to)));
+    }
+
+    fn enter_latest(&mut self) {
+        if let Some(Table { by_entity, .. }) = self.tables.front_mut() {
+            self.latest.drain(..).for_each(|(id, departure)| _ = by_entity.insert(id, departure));
+        }
     }
 
     fn begin_table(&mut self, began: Tick, room: usize) {
+        self.enter_latest();
         let by_entity = HashMap::with_capacity_and_hasher(room, self.hasher.clone());
         self.tables.push_front(Table { began, by_entity });
     }
@@ -62,7 +75,9 @@ impl Departures {
     }
 
     pub fn find(&self, id: EntityId) -> Option<Presence> {
-        let (hops, to) = *self.tables.iter().find_map(|table| table.by_entity.get(&id))?;
+        let latest = self.latest.iter().rfind(|(other, _)| *other == id).map(|(_, it)| it);
+        let older = || self.tables.iter().find_map(|table| table.by_entity.get(&id));
+        let (hops, to) = *latest.or_else(older)?;
         Some(Presence::Released { hops, to })
     }
 }

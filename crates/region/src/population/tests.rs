@@ -66,3 +66,25 @@ fn a_tick_does_not_look_at_those_who_are_due_in_another() {
     let mut wheel = standing(3, Tick(2), 0).wheel;
     assert_eq!([1, 2].map(|tick| wheel.take(Tick(tick)).len()), [0, 3]);
 }
+
+#[test]
+fn an_entity_wakes_at_its_tick_however_far_back_the_blocks_around_it_are_undone() {
+    for until in (1..80).chain(1_020..1_100).chain(2_040..2_100).map(Tick) {
+        let (mut population, mut woken) = (standing(1, until, 0), Vec::new());
+        for committed in 0..2_150 {
+            // Blocks of the greatest length are tried and undone, and then one tick is committed.
+            let tried = if until.since(Tick(committed)) < 90 { 2 * BLOCK_TICKS_MAX } else { 0 };
+            for ticks in [tried, 1] {
+                population.undo(Tick(committed));
+                for tick in (1..=ticks).map(|n| Tick(committed + n)) {
+                    let due = population.take_due(tick);
+                    assert_eq!(due.len(), usize::from(tick == until), "{until:?} at {tick:?}");
+                    woken.extend(due.iter().map(|_| tick));
+                    due.into_iter().for_each(|slot| population.put_off_wake(slot));
+                }
+            }
+            population.commit();
+        }
+        assert!(woken.len() >= 2);
+    }
+}
