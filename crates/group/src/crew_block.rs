@@ -4,10 +4,18 @@ use std::sync::Arc;
 
 use baton_protocol::{
     Block, Certificate, Commands, CrewPath, Cursor, Hash, Hashed, Header, Height, MerkleTree,
-    Moment, RegionId, Seat, Tick,
+    Moment, RegionId, Seat, Tick, prefetch,
 };
 
 use crate::place::Place;
+
+/// How much of a block is prefetched: about all of a calm one.
+const WARM_TICKS: usize = 2;
+const WARM_ITEMS: usize = 8;
+
+fn first_few<T>(all: &[T]) -> &[T] {
+    &all[..all.len().min(WARM_ITEMS)]
+}
 
 /// What the parts' headers come to. It is never sent, since anyone who has them can work it out.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -107,6 +115,23 @@ impl CrewBlock {
             self.parts.iter().filter(|it| it.header.first_tick == self.header.first_tick);
         self.parts.is_sorted_by(|a, b| shared(a) == shared(b))
             && level.all(|it| it.header.last_tick == self.header.last_tick)
+    }
+
+    /// Prefetches the inputs, which have left the cache since the last step of the vote. Each is a chain of
+    /// misses, so each link is fetched for all the parts before the next.
+    pub fn warm(&self) {
+        self.parts.iter().for_each(|part| prefetch(&**part));
+        let ticks = || self.parts.iter().flat_map(|part| part.inputs.ticks.iter().take(WARM_TICKS));
+        ticks().for_each(prefetch);
+        ticks().for_each(|tick| prefetch(first_few(&tick.batches)));
+        ticks().for_each(|tick| prefetch(first_few(&tick.commands)));
+        let batches = || ticks().flat_map(|tick| first_few(&tick.batches)).map(|(_, it)| &**it);
+        let lists = || ticks().flat_map(|tick| first_few(&tick.commands)).map(|it| &**it);
+        batches().for_each(prefetch);
+        lists().for_each(prefetch);
+        batches().for_each(|batch| prefetch(first_few(&batch.releases)));
+        batches().for_each(|batch| prefetch(first_few(&batch.verdicts)));
+        lists().for_each(|commands| prefetch(first_few(&commands.list)));
     }
 
     pub fn commands(&self) -> impl Iterator<Item = &Hashed<Commands>> {

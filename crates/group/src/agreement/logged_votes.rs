@@ -21,7 +21,7 @@ use crate::{
 pub struct LoggedVotes {
     pub(crate) height: Height,
     pub(crate) votes: Vec<Vote>,
-    pub(crate) lock: Option<(Arc<Block>, Certificate)>,
+    pub(crate) lock: Option<(Arc<Block>, Arc<Certificate>)>,
     /// How an older format precommitted in round 0, if without a polka. It stays if a later lock replaces that one.
     pub(crate) lone: Option<Box<LoneLock>>,
     pub(crate) heard: Vec<SignedVote>,
@@ -78,7 +78,8 @@ impl LoggedVotes {
 
     /// The same for this region's part of a block that its crew locks on.
     pub(crate) fn log_lock(&mut self, turn: &mut Turn, block: Arc<Block>, polka: Certificate) {
-        let (region, record) = (block.header.region, LogRecord::Lock { block, polka });
+        let (region, record) =
+            (block.header.region, LogRecord::Lock { block, polka: polka.into() });
         self.note(&record);
         turn.outbox.emit(Effect::Log(region, record));
     }

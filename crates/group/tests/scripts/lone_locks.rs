@@ -18,7 +18,10 @@ pub fn lock_alone(story: &mut Story, server: ServerId, block: &Arc<Block>) {
     log.extend([
         LogRecord::Vote(prevote(0, block)),
         LogRecord::LoneLock(lone.into()),
-        LogRecord::Lock { block: block.clone(), polka: Certificate::new(Round(0), Vec::new()) },
+        LogRecord::Lock {
+            block: block.clone(),
+            polka: Certificate::new(Round(0), Vec::new()).into(),
+        },
         LogRecord::Vote(precommit(0, block)),
     ]);
     story.sync(server);

@@ -168,7 +168,7 @@ impl Replay {
     }
 
     fn lock(&mut self, segments: &mut Segments, extent: Extent, block: Block, polka: Certificate) {
-        let (region, block) = (block.header.region, Arc::new(block));
+        let (region, block, polka) = (block.header.region, Arc::new(block), Arc::new(polka));
         self.votes.note(segments, region, &LogRecord::Lock { block, polka }, extent);
     }
 

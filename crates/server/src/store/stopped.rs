@@ -51,7 +51,7 @@ impl StoppedStore {
     pub fn locks(&self, region: RegionId) -> impl Iterator<Item = (Arc<Block>, Certificate)> {
         let records = self.store.votes.logged(region).into_iter().flat_map(LoggedVotes::records);
         records.filter_map(|record| match record {
-            LogRecord::Lock { block, polka } => Some((block, polka)),
+            LogRecord::Lock { block, polka } => Some((block, Arc::unwrap_or_clone(polka))),
             _ => None,
         })
     }

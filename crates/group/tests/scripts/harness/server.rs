@@ -169,7 +169,7 @@ impl Server {
             }
             Effect::Log(_, record) => {
                 if let LogRecord::Lock { block, polka: certificate } = &record {
-                    self.check_proof(&polka(block, certificate.clone()));
+                    self.check_proof(&polka(block, Certificate::clone(certificate)));
                 }
                 self.disk.log.push(record)
             }

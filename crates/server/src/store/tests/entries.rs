@@ -16,7 +16,8 @@ fn decided(rig: &Rig, height: u32, nonce: u8) -> Decided {
 impl Rig {
     fn lock_on(&mut self, Decided { commit, inputs }: &Decided) {
         let block = Arc::new(Block { header: commit.header.clone(), inputs: inputs.clone() });
-        self.store.append(WEST, &LogRecord::Lock { block, polka: commit.certificate.clone() });
+        self.store
+            .append(WEST, &LogRecord::Lock { block, polka: commit.certificate.clone().into() });
     }
 
     /// Returns what the commit took in the log.
@@ -146,7 +147,7 @@ fn a_flush_keeps_any_number_of_siblings_certificates_beside_lone_ones() {
         let restarted = rig.after_power_loss();
         blocks.iter().for_each(|block| restarted.assert_holds(block));
         let polka = restarted.logged_votes[&WEST].records().find_map(|record| match record {
-            LogRecord::Lock { polka, .. } => Some(polka),
+            LogRecord::Lock { polka, .. } => Some(Arc::unwrap_or_clone(polka)),
             _ => None,
         });
         assert_eq!(polka.as_ref(), Some(&blocks[599].commit.certificate));

@@ -141,7 +141,7 @@ impl Rig {
 
     fn lock(&self, region: RegionId, height: u32, round: u32) -> LogRecord {
         let block = Block { header: self.header(region, height), inputs: Inputs::default() };
-        LogRecord::Lock { block: Arc::new(block), polka: certificate(round) }
+        LogRecord::Lock { block: Arc::new(block), polka: certificate(round).into() }
     }
 
     /// Votes for the region's next block and logs it, as a replica would.
