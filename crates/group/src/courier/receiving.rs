@@ -45,7 +45,7 @@ impl Receiver {
         turn: &mut Turn,
         patch: &mut Patch,
         from: ServerId,
-        slice: CrewSlice,
+        mut slice: CrewSlice,
     ) -> Result<(), ProofError> {
         let CrewSlice { precommit, seals, stretches } = &slice;
         if precommit.value.is_none() && seals.is_empty() && stretches.is_empty() {
@@ -79,6 +79,8 @@ impl Receiver {
             return Ok(());
         }
         self.review(turn, patch, slice.precommit);
+        // Most come a second time, from our other partner. A mate's copy says more than its batches.
+        slice.stretches.retain(|it| turn.me.mates.contains(&from) || !is_received(patch, it));
         slice.into_slices().try_for_each(|it| give(turn, patch, from, it))?;
         self.release(turn, patch, anchor);
         // A later block's notices may have overtaken these batches.
@@ -237,6 +239,12 @@ impl Receiver {
             running.into_iter().for_each(|it| it.mempool.announce(stretch, expected));
         }
     }
+}
+
+fn is_received(patch: &Patch, stretch: &Stretch) -> bool {
+    let (source, to) = stretch.border();
+    let received = patch.index_of(to).and_then(|index| patch.replicas[index].received(source));
+    received >= Some(stretch.start.count.saturating_add(stretch.batches.len() as u64))
 }
 
 /// A stretch that follows a gap stays, since what it lacks may be a long one that is on its way.

@@ -11,6 +11,7 @@ use std::{
 use baton_group::{Envelope, Message};
 use baton_protocol::*;
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
 use super::Payer;
 use crate::{
@@ -59,9 +60,9 @@ pub(crate) struct Reader {
     queues: BTreeMap<(Link, Class), Queue>,
     /// The last one that was emptied. Most frames are read at once, and so all pass through this.
     spare: Queue,
-    bytes: BTreeMap<Payer, usize>,
+    bytes: FxHashMap<Payer, usize>,
     ignored_until: BTreeMap<Party, Moment>,
-    unpackers: BTreeMap<(Link, Class), FrameUnpacker>,
+    unpackers: FxHashMap<(Link, Class), FrameUnpacker>,
     /// The last few heavy frames that held a stretch, and what they were unpacked to. Each has a possible
     /// shape, so a copy of it is cheap however long its batches are.
     stretches: VecDeque<(Bytes, PeerFrame)>,

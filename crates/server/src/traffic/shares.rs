@@ -11,6 +11,7 @@ use std::{
 };
 
 use baton_protocol::*;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::tuning::{
     ANSWER_BYTES, ANSWERS, BLOCKED_RETRY, HISTORY, HISTORY_BYTES, INPUTS, REQUESTS, TICKS, TURN,
@@ -20,7 +21,7 @@ use crate::tuning::{
 /// Whose share some work comes out of. Payers are served in this order.
 ///
 /// A share is for a whole agency, so that none gains by having more servers or connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Payer {
     /// Reading one server's votes. An agency's servers divide this share and do not pool it, so that
     /// one which lies cannot delay the votes of the others.
@@ -39,7 +40,7 @@ pub(crate) enum Payer {
     History(AgencyId),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Task {
     /// Read what waits from this connection.
     Read(Link, Class),
@@ -62,15 +63,15 @@ impl Turn {
 }
 
 pub(crate) struct Shares {
-    buckets: BTreeMap<Payer, TokenBucket>,
+    buckets: FxHashMap<Payer, TokenBucket>,
     /// For those who pay for downloads.
-    bytes: BTreeMap<Payer, TokenBucket>,
+    bytes: FxHashMap<Payer, TokenBucket>,
     /// The payers that have a task in line, or have used some of their turn.
     turns: BTreeMap<Payer, Turn>,
     /// The last one to have been given a further turn.
     served: Option<Payer>,
     /// Every task that is in line or blocked, so that none is there twice.
-    tasks: BTreeSet<(Payer, Task)>,
+    tasks: FxHashSet<(Payer, Task)>,
     /// Tasks whose links had no room.
     blocked: Vec<(Payer, Task)>,
     next_retry: Moment,

@@ -17,10 +17,12 @@ impl<K: Ord + Copy, V> Series<K, V> {
 
     /// Where the key is, or would go.
     fn place_of(&self, key: K) -> Result<usize, usize> {
-        match self.0.back() {
-            Some((last, _)) if *last < key => Err(self.0.len()),
-            Some((last, _)) if *last == key => Ok(self.0.len() - 1),
-            _ => self.0.binary_search_by_key(&key, |(other, _)| *other),
+        // Each new block asks after itself and its parent.
+        let mut newest = self.0.iter().enumerate().rev().take(2);
+        match newest.find(|(_, (other, _))| *other <= key) {
+            Some((place, (other, _))) if *other == key => Ok(place),
+            Some((place, _)) => Err(place + 1),
+            None => self.0.binary_search_by_key(&key, |(other, _)| *other),
         }
     }
 
