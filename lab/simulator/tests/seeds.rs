@@ -603,9 +603,8 @@ fn a_late_pause_does_not_fail_the_closing_reports() {
 }
 
 #[test]
-#[should_panic(expected = "known issue L2303")]
 fn a_world_far_behind_catches_up_in_the_judges_time() {
-    rule_out("known issue L2303", &[130_053_000_971_006_995], "only to tick");
+    rule_out("L2303", &[130_053_000_971_006_995], "only to tick");
 }
 
 #[test]

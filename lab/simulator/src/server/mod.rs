@@ -41,7 +41,7 @@ use crate::{
 /// What a turn takes, apart from its syncs.
 const TURN: Duration = Duration::from_micros(100);
 /// The longest that a slice of a sketch takes, where those are frequent.
-const SLICE_MAX: Duration = ms(2);
+pub const SLICE_MAX: Duration = ms(2);
 const IDLE_TURNS_MAX: u32 = 100;
 /// Enough for every kind of junk to arrive. What a full flood costs is measured on real servers.
 const FLOOD_PER_S: usize = 200;
