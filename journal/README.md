@@ -23,6 +23,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [killed-callers](killed-callers.md): a caller writes its last tick down first, in a file that it keeps locked, so the next program knows what a dead one left in doubt.
 - [python-behind-proxies](python-behind-proxies.md): loads that fit a proxy, watches that outlast its resets, more connections and forks.
 - [late-machines](late-machines.md): the pacer took slow hosts for full links, which was most of the collapse at full size.
+- [onsets](onsets.md): the slowest 1% of a stampede are its first batches, and what stands in the way of backlogs and bystanders.
 - [queue-or-route](queue-or-route.md): a delay that no rest shortens is no queue.
 - [cost-of-format-12](cost-of-format-12.md): its first fixes cost a handoff nothing that shows.
 - [where-the-time-goes](where-the-time-goes.md): the whole exercise on many machines, against the hardware's limit.

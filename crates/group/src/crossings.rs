@@ -1,4 +1,4 @@
-//! What a committed block did at its region's borders, for the operator's metrics.
+//! What happens at a region's borders, for the operator's metrics and the server's share of its machine.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ pub struct Crossings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CrossingStep {
     Released,
+    /// A crowd's certified batch has come, and waits for a block. Fewer crossings than that are not told of.
+    Awaited,
     /// There are no times if we got the block by catching up, since they would be those of our absence.
     Accepted(Option<CrossingTimes>),
     Refused,

@@ -91,6 +91,7 @@ impl Meters {
                 counters.entry(region).or_insert_with(|| meters.list_region(region));
             let counter = match step {
                 CrossingStep::Released => released,
+                CrossingStep::Awaited => return,
                 CrossingStep::Accepted(_) => accepted,
                 CrossingStep::Refused => refused,
             };

@@ -52,6 +52,15 @@ impl Parcel {
         self.releases > 0 || !self.is_short || self.has_crowd(limits)
     }
 
+    /// Whether an executed block releases a crowd to another chain. It costs far less than [`Parcel::all_of`].
+    pub fn any_has_crowd(patch: &Patch, block: &CrewBlock, limits: &Limits) -> bool {
+        patch.running().zip(&block.parts).any(|(Running { chain, mempool, .. }, part)| {
+            let unsent = chain.region().unsent_by(&part.header).into_iter().flat_map(|it| it.1);
+            let mut batches = unsent.filter(|it| !mempool.is_sibling(it.0)).flat_map(|it| it.2);
+            batches.any(|batch| is_crowd(limits, batch.releases.len(), 1))
+        })
+    }
+
     /// All that a block will have for other chains, if it is executed and not yet committed.
     pub fn all_of(patch: &Patch, block: &CrewBlock) -> Vec<Self> {
         let mut parcels = Vec::new();

@@ -1,9 +1,10 @@
-//! Counts and times the crossings of a committed block.
+//! Counts and times the crossings of a committed block, and tells of a crowd that is about to cross.
 
 use baton_protocol::{Batch, Cursor, Hashed, Inputs, RegionId, Verdict};
 
 use crate::{
     crossings::{CrossingStep, CrossingTimes, Crossings},
+    crowds::is_crowd,
     effect::Effect,
     turn::Turn,
 };
@@ -22,6 +23,15 @@ pub(super) fn report(
         let consumed = inputs.ticks.iter().flat_map(|tick| &tick.batches);
         for (_, theirs) in consumed.filter(|(from, _)| from == neighbour) {
             report_verdicts(turn, (*neighbour, theirs), &mut verdicts, is_timed);
+        }
+    }
+}
+
+/// Tells of the crowds among batches that have just come, so that the server is ready for their first block.
+pub(super) fn report_crowds<'a>(turn: &mut Turn, batches: impl Iterator<Item = &'a Batch>) {
+    for count in batches.map(|batch| batch.releases.len()) {
+        if is_crowd(turn.me.world.limits(), count, 1) {
+            emit(turn, CrossingStep::Awaited, count);
         }
     }
 }

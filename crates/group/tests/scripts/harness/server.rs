@@ -86,6 +86,7 @@ pub struct Server {
     pub signed_without_sync: Vec<Vote>,
     pub sent: Vec<Letter>,
     pub convicted: Vec<ServerId>,
+    pub crossings: Vec<baton_group::Crossings>,
     paths: Vec<Path>,
     fixture: &'static Fixture,
     pub verifier: Verifier,
@@ -131,6 +132,7 @@ impl Server {
             signed_without_sync: Vec::new(),
             sent: Vec::new(),
             convicted: Vec::new(),
+            crossings: Vec::new(),
             paths: Vec::new(),
             fixture,
             verifier,
@@ -197,7 +199,7 @@ impl Server {
                 self.convicted.extend(servers);
             }
             Effect::Took(path) => self.paths.push(path),
-            Effect::Crossed(_) => {}
+            Effect::Crossed(crossings) => self.crossings.push(crossings),
         }
     }
 

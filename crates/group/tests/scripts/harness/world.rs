@@ -54,13 +54,18 @@ pub fn fixture_with(f: u8, change: impl Fn(&mut Charter)) -> Fixture {
 }
 
 pub fn with_departures(f: u8, count: u32, change: impl Fn(&mut Charter)) -> Fixture {
+    departing_in(f, &Vec::from_iter(DEPARTURE.0..DEPARTURE.0 + count), change)
+}
+
+/// An entity leaves `HOME` for `EAST` in each of these ticks.
+pub fn departing_in(f: u8, ticks: &[u32], change: impl Fn(&mut Charter)) -> Fixture {
     let size = 3 * u16::from(f) + 1;
     let keys = Vec::from_iter((0..3 * size).map(|n| SecretKey::from_seed([n as u8; 32])));
     let populate = |region, bounds: Rect| {
         let eastward = |tick| walker(bounds.max.x, 1, tick);
         let westward = |tick| walker(bounds.min.x, -1, tick);
         match region {
-            HOME => (DEPARTURE.0..DEPARTURE.0 + count).map(eastward).collect(),
+            HOME => ticks.iter().copied().map(eastward).collect(),
             EAST => vec![westward(1), westward(2), westward(3), eastward(1)],
             _ => Vec::new(),
         }
