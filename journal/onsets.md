@@ -25,9 +25,9 @@ A stampede of 6 s has 120 batches, so its p99 is its second worst. In nearly eve
 ## What was built
 
 A server tells its shell of a crowd as soon as a certified batch of one comes (`CrossingStep::Awaited`). Bytes without a certificate do not count, so no liar can raise a server's priority.
-A source that prevotes a crowd sends its bytes at once, however late it is, and spares their destination nothing. They are sent once in any case, unless round 0 then fails.
+A late source that prevotes a crowd stops counting as late at once, and not at its commit. So the first batch is hurried as the later ones are.
 
-These runs are on the prompt rig, with five crowds of 0.4 s that came 3 s apart, so that every crossing is part of an onset. One program had the changes off and on in turn. Times are p50/p99 in ms, and a transfer takes 50 more.
+These runs are on the prompt rig, with five crowds of 0.4 s that came 3 s apart, so that every crossing is part of an onset. One program had the changes off and on in turn, with [two more that then lost](#on-a-full-link). Times are p50/p99 in ms, and a transfer takes 50 more.
 
 | | the crowd: off | on | its bystanders' p99 lag: off | on |
 | --- | --- | --- | --- | --- |
@@ -35,15 +35,31 @@ These runs are on the prompt rig, with five crowds of 0.4 s that came 3 s apart,
 | second | 189/590 | 158/225 | 250 | 137 |
 | third, on a busier machine | 331/871 | 189/525 | 444 | 425 |
 
-In one run each, the priority alone gave 166/307, and the early bytes alone 248/396. This rig's chains are seldom late. On the uneven one, early bytes took the time from the source's third precommit to the destination's block from 100 and 105 ms to 74 and 86.
+In one run each, the priority alone gave 166/307, and the source's changes alone 248/396. This rig's chains are seldom late, so most of the gain is the priority's.
 
 With one crowd of 6 s, the machine's own load hid the change. Three pairs gave 137/265 against 161/256, 318/681 against 246/550, and 356/1,085 against 163/518. The full size was not played.
 
-## What lost, or was not built
+## On a full link
+
+The commit "Trial: hurry a crowd from its first block, at any cost" also sent the bytes with the prevote while votes wait in queues, and did not spare a crowd's destination its seals.
+On the uneven rig, such early bytes took the time from the source's third precommit to the destination's block from 100 and 105 ms to 74 and 86. But they lost on links of 4 Mbit/s, where a crowd of 80,000 came in 2 s among eight servers.
+
+| | the crowd's p99, s | its bystanders' p99 lag, s |
+| --- | --- | --- |
+| before this entry and [the pacer's change](queue-or-route.md) | 10.3, 21.0, 11.2, 10.8 | 0.4 to 0.5 |
+| with the pacer's change and the priority | 10.3, 11.2, 12.6, 12.6, 12.1, 20.2 | 0.4 to 0.6 |
+| and early bytes and seals | 22.5, 26.0, 20.9, 27.6 | 0.6, 6.2, 2.3, 8.0 |
+| and a room that keeps long bytes apart from later seals | 18.5, 11.5, 16.5 | 0.3 to 0.7 |
+| that room, with neither early bytes nor seals | 21.5, 24.2, 18.5 | 0.4 to 0.6 |
+
+A stretch that leaves with the prevote gets in front of the last block's certificate, which then comes up to a second after its own bytes. Meanwhile later seals overtake it, and a seat's room holds only three blocks.
+So the bytes can be dropped, and cross the link again. The larger room mended the bystanders, but by itself it was slower, which we did not trace. None of the three was kept. This is the best lead for [L1632](bugs/L1632-a-crowd-is-slower-on-a-small-link.md).
+
+## What else lost, or was not built
 
 These are single runs on the uneven rig, where two runs of one program differ by 50 ms in the median.
 
-- **Not waiting for 2f mates to hold a long batch** gave 247/447, against 266/647 and 314/570. The wait is what keeps a full link from holding up the region's siblings, and early bytes already hide most of it.
+- **Not waiting for 2f mates to hold a long batch** gave 247/447 with early bytes, against 314/570 with those alone and 266/647 with neither. The wait is what keeps a full link from holding up the region's siblings.
 - **Executing a sketch in one slice** changed nothing: 13 ms from sketch to proposal, against 12.
 - **No pacing at all** left the first batches as slow as before, so the pacer is not the cause.
 - **A larger first window** is the cure for slow start. With `initcwnd 300` on each route, the first batches took 105 and 128 ms to cross, against 170 to 250. A program cannot set that.
@@ -72,6 +88,9 @@ So free holding, which every reader would have to learn, cannot take bystanders 
 To protect them there, a block would have to take less of the crowd when its servers are slow. But mates judge a leader by one fixed bound, and [half of that](sketches.md#figures) took only a third off their lag, and slowed the crowd.
 
 ## Backlogs
+
+A split of 4 s healed in 705 and 864 ms among twelve servers, whose typical tick was 73 ms late. The lost batches had come again within 300 ms. Then three blocks follow each other: the verdicts, their settlement with the release of those who were held, and the verdicts on those.
+The healing ends with the slowest border, so at full size it is about three times a tick's p99 lag. One of the three could go only if an overdue border opened before its settlement.
 
 A server that was killed for 10 s voted again after 3.1 to 5.1 s, and a wiped one after 3.6. Catching up costs 2.2 ms of CPU for a tick of 20 regions, where voting on it costs 5 to 7.
 Executing is 36% of that, unpacking 11%, packing the log 13% and signatures 6%. So a server catches up at 150 to 200 ticks a second if it gets 0.4 cores.

@@ -10,6 +10,6 @@
 
 **Fix.** From format 11 a border has [credit](../border-credit.md), so a source that is 363 ms late no longer throttles itself.
 
-**What is left.** With its crowd cut to 5 s, the scenario still has a p99 of over 2 s on a busy machine. The destination's thread [has no time left](../sketches.md#what-stands-in-the-way).
+**What is left.** With its crowd cut to 5 s, the scenario still has a p99 of over 2 s on a busy machine. The destination's thread [has no time left](../sketches.md#what-stands-in-the-way). Free holding [would save the source about 7%](../onsets.md#bystanders).
 
 **Tests.** `a_lasting_delay_shrinks_nothing_until_it_is_twice_the_credit_and_never_shuts_the_border`. The bound on speed is the scenario's.

@@ -8,6 +8,6 @@
 
 **Cause.** Each end of a path may excuse up to 100 ms, which is all that these routers hold. So between late machines a full buffer can pass for no queue.
 
-**Not fixed.** [Lost packets cannot withdraw the excuse](../late-machines.md#why-loss-does-not-end-the-excuse), since the full size loses them all the time. That entry has the next thing to try.
+**Not fixed.** [Lost packets cannot withdraw the excuse](../late-machines.md#why-loss-does-not-end-the-excuse), since the full size loses them all the time. That entry has the next thing to try. [Rests cannot withdraw it either](../queue-or-route.md#why-this-does-not-mend-late-machines-on-a-full-link).
 
 **Tests.** `late_timers_do_not_let_a_flow_overfill_its_link` is expected to fail.

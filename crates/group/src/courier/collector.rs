@@ -3,9 +3,6 @@
 //! Each seat has a room of its own, for `EARLY_BLOCKS_MAX` blocks and `EARLY_BYTES_MAX`, and what it sends
 //! pushes out only its own oldest. So all that a liar can spoil is what it has sent itself. A batch is held
 //! as it came, for `EARLY_BYTES_KEPT` at most: nothing here decodes one.
-//!
-//! Blocks of which only a notice or a seal is held count apart. On a full link those overtake the certificate
-//! of a long stretch by seconds, and the stretch must not have to cross that link again.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -44,22 +41,14 @@ struct Told {
 /// A seat, and the server that has it.
 pub(super) type Sender = (Seat, ServerId);
 
-/// Drops the oldest of a room's blocks that are of one kind, until it has this many of those.
-fn keep_newest(room: &mut VecDeque<Told>, count: usize, is_of_kind: fn(&Told) -> bool) {
-    let mut excess = room.iter().filter(|it| is_of_kind(it)).count().saturating_sub(count);
-    room.retain(|it| {
-        let goes = excess > 0 && is_of_kind(it);
-        excess -= usize::from(goes);
-        !goes
-    });
-}
-
 impl Collector {
     fn told_by(&mut self, (seat, sender): Sender, block: Hash) -> &mut Told {
         let room = self.0.entry(seat).or_default();
         let index = room.iter().position(|it| (it.block, it.sender) == (block, sender));
         let index = index.unwrap_or_else(|| {
-            keep_newest(room, EARLY_BLOCKS_MAX - 1, |it| it.stretches.is_empty());
+            if room.len() == EARLY_BLOCKS_MAX {
+                room.pop_front();
+            }
             let (notice, sealed, stretches, bytes, expires, last_tick) = Default::default();
             room.push_back(Told {
                 block,
@@ -98,9 +87,8 @@ impl Collector {
             (told.bytes, told.expires) = (told.bytes + stretch.size(), now + EARLY_BYTES_KEPT);
             told.stretches.push(stretch);
         }
-        let (all, mut room) = (self.0.entry(from.0).or_default(), EARLY_BYTES_MAX);
-        keep_newest(all, EARLY_BLOCKS_MAX, |it| !it.stretches.is_empty());
-        for told in all.iter_mut().rev() {
+        let mut room = EARLY_BYTES_MAX;
+        for told in self.0.entry(from.0).or_default().iter_mut().rev() {
             while told.bytes > room {
                 told.bytes -= told.stretches.pop().expect("the bytes are its stretches'").size();
             }

@@ -91,15 +91,6 @@ fn a_seats_oldest_bytes_make_room_for_its_newest() {
 }
 
 #[test]
-fn long_bytes_wait_for_their_certificate_though_many_later_seals_overtake_it() {
-    let (mut story, [first, later @ ..]) = (Story::group(), east::notices([LONG; 9]));
-    send(&mut story, 0, &first);
-    later.iter().for_each(|it| story.seal_east([0], it));
-    story.say(story.server_of(EAST, 0), wire::slice(end_of(&first))).unwrap();
-    assert_eq!((taken(&mut story), has_asked(&story)), (vec![1], false));
-}
-
-#[test]
 fn a_server_with_no_seat_next_door_has_no_room() {
     let (mut story, [first]) = (Story::group(), east::notices([LONG]));
     story.say(B, Message::Stretch(first.stretches[0].clone())).unwrap();

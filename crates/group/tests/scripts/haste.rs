@@ -123,53 +123,24 @@ fn a_crowd_is_hurried_however_late_it_makes_its_chain() {
     assert_eq!(sent(&story, 2, story[A].height()), [NOTICE, SEAL]);
 }
 
-const ONSET: u32 = 24;
-static STAMPEDE: LazyLock<Fixture> = LazyLock::new(|| departing_in(1, &[ONSET; 1_100], |_| {}));
-
 #[test]
-fn a_crowds_first_bytes_leave_with_the_prevote_though_its_chain_is_late_or_has_queues() {
-    let late = |story: &mut Story| {
-        fall_behind(story, 5);
-        assert!(is_late(story));
-    };
-    let queued = |story: &mut Story| {
-        for ms in [50, 100] {
-            story.run_ms(ms);
-            [A, B, C, D].into_iter().for_each(|server| story.measure(server, |_| (90, 0)));
-        }
-    };
-    for trouble in [late, queued] {
-        let mut story = distant(&STAMPEDE);
-        trouble(&mut story);
-        let copies = |story: &Story| {
-            let told = story[A].told(story.server_of(EAST, 1));
-            let is_copy = |it: &&Message| match it {
-                Message::StreamSlice(slice) => !slice.batches.is_empty(),
-                _ => matches!(it, Message::Stretch(_)),
-            };
-            told.filter(is_copy).count()
-        };
-        story.run_until(|story| copies(story) > 0);
-        let last = story[A].signed.iter().rfind(|it| it.kind == VoteKind::Prevote).unwrap().height;
-        let has_precommitted = |it: &Letter| {
-            it.is(VoteKind::Precommit) && it.vote().is_some_and(|it| it.height == last)
-        };
-        assert!(story[A].height() < last.0 && !story[A].sent.iter().any(has_precommitted));
-        assert!(story[A].replica.status().tick.0 < ONSET);
-        story.run_ticks(4);
-        assert!(story[A].replica.status().tick.0 >= ONSET);
-        assert_eq!(copies(&story), 1);
-    }
-}
-
-#[test]
-fn a_crowds_destination_is_not_spared_its_seals_for_having_been_late() {
+fn a_crowds_first_bytes_leave_ahead_of_their_commit_though_its_chain_is_late() {
+    const ONSET: u32 = 24;
+    static STAMPEDE: LazyLock<Fixture> = LazyLock::new(|| departing_in(1, &[ONSET; 1_100], |_| {}));
     let mut story = distant(&STAMPEDE);
-    for seat in 0..4 {
-        story.say(story.server_of(EAST, seat), Message::Late).unwrap();
-    }
-    story.run_until(|story| story[A].height() == ONSET);
-    assert_eq!([1, 2].map(|seat| sent(&story, seat, ONSET)), [[NOTICE, SEAL]; 2]);
+    fall_behind(&mut story, 5);
+    assert!(is_late(&mut story));
+    let copies = |story: &Story| {
+        let is_copy = |it: &&Message| match it {
+            Message::StreamSlice(slice) => !slice.batches.is_empty(),
+            _ => matches!(it, Message::Stretch(_)),
+        };
+        story[A].told(story.server_of(EAST, 1)).filter(is_copy).count()
+    };
+    story.run_until(|story| copies(story) > 0);
+    assert!(story[A].replica.status().tick.0 < ONSET);
+    story.run_ticks(4);
+    assert_eq!((story[A].replica.status().tick.0 >= ONSET, copies(&story)), (true, 1));
 }
 
 #[test]
