@@ -3,6 +3,7 @@
 mod alarms;
 mod backlog;
 mod group;
+mod known_proofs;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,6 +11,7 @@ pub use alarms::Alarms;
 pub(crate) use backlog::Backlog;
 use baton_protocol::*;
 pub use group::{GroupReport, GroupStall, Progress};
+use known_proofs::KnownProofs;
 
 use crate::{News, Report, Ticket, connection::Connection, servers::Servers, update::Updates};
 
@@ -93,6 +95,7 @@ pub(crate) struct Surveys {
     /// An answer does not name its question, so a late one would pass for the next survey's, and its old
     /// ticks for lag. Such a server is not asked again until that answer has come, or cannot.
     overdue: BTreeMap<ServerId, (Connection, Moment)>,
+    known_proofs: KnownProofs,
 }
 
 impl Surveys {
@@ -101,10 +104,18 @@ impl Surveys {
         self.open.push(Survey { ticket, began: None, deadline, questions });
     }
 
-    pub fn on_status(&mut self, server: ServerId, status: ServerStatus, verifier: &mut Verifier) {
+    pub fn on_status(
+        &mut self,
+        server: ServerId,
+        mut status: ServerStatus,
+        verifier: &mut Verifier,
+    ) {
         self.overdue.remove(&server);
         let mut questions = self.open.iter_mut().filter_map(|s| s.questions.get_mut(&server));
         if let Some(question) = questions.find(|q| q.asked.is_some() && !q.is_answered) {
+            if !self.known_proofs.complete(server, &mut status) {
+                return question.asked = None;
+            }
             question.is_answered = true;
             question.report = Some(Report::check(server, status, verifier));
         }
@@ -124,7 +135,8 @@ impl Surveys {
                             && !servers.has_read(now, *server, *ended)
                     });
                     if !may_be_late {
-                        servers.ask_once(*server, &mut question.asked, || Request::Status);
+                        let request = || self.known_proofs.question_for(*server);
+                        servers.ask_once(*server, &mut question.asked, request);
                     }
                     is_waiting |= !servers.is_lost(now, *server);
                 }

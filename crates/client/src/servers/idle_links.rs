@@ -33,7 +33,9 @@ impl Usage {
         match request {
             Request::Time { .. } | Request::Clock | Request::Editions(_) => {}
             // These come again, and have no time to wait for hundreds of handshakes.
-            Request::Status | Request::Index { .. } => self.is_surveyed = true,
+            Request::Status | Request::StatusAgain { .. } | Request::Index { .. } => {
+                self.is_surveyed = true
+            }
             _ => self.last = reviews.count,
         }
     }

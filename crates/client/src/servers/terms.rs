@@ -76,7 +76,7 @@ pub(super) fn asks(request: &Request) -> impl Iterator<Item = Ask> + use<> {
         }
         Request::Index { .. } => one(Question::Index),
         Request::Locate { .. } => one(Question::Locate),
-        Request::Status => one(Question::Status),
+        Request::Status | Request::StatusAgain { .. } => one(Question::Status),
         Request::Time { .. } => one(Question::Time),
         Request::Clock => one(Question::Clock),
         Request::Drafts => one(Question::Drafts),

@@ -13,7 +13,8 @@ impl Session {
         self.tell_council(now, &Request::File(Arc::new(signed)));
     }
 
-    /// Asks the council for its next entry within a second, and not at its next renewal.
+    /// Asks the council for its next entry within a second, and not at its next renewal. An agency that keeps
+    /// asking is served only every few seconds.
     pub fn hurry_council(&mut self, now: Now) {
         self.tell_council(now, &Request::Renew);
     }

@@ -41,6 +41,7 @@ fn trouble_at(mut bench: Bench, tick: u32) -> Option<String> {
         council,
         caught_up_ticks: 0,
         has_second_store: true,
+        evidence_left_out: None,
         closings: Vec::new(),
         evidence,
         full_links,

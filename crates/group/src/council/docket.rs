@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::{
-    Agenda, COUNCIL_SEATS_MAX, ClockChange, ClockEntry, EditionId, Hash, Height, Moment, Round,
+    Agenda, COUNCIL_SEATS_MAX, ClockChange, ClockEntry, EditionId, Hash, Moment, Party, Round,
     ServerId, SignedMotion,
 };
 
-use super::{Chamber, bills::Bills, charges, filings::Filings};
+use super::{Chamber, bills::Bills, charges, filings::Filings, requests::Requests};
 use crate::tuning::council::{
     BETWEEN_ENTRIES, BETWEEN_REJOINS, NEWCOMERS_AWAITED, PROPOSAL_DELAY, TIME_TOLERANCE,
     TIME_TOLERANCE_ROUNDS, WORD_LASTS,
@@ -19,8 +19,7 @@ pub(super) struct Docket {
     motion: Option<Arc<SignedMotion>>,
     pub bills: Bills,
     pub filings: Filings,
-    /// The rank of the entry whose successor a client waits for.
-    pub awaited_after: Option<(EditionId, Height)>,
+    pub requests: Requests,
     /// What each seat or newcomer last said of itself, and when: a nonce, or else that it is ready.
     words: BTreeMap<ServerId, (Option<Hash>, Moment)>,
     /// When each server's last heartbeat came.
@@ -46,8 +45,16 @@ impl Docket {
         is_new
     }
 
-    pub fn add_word(&mut self, now: Moment, from: ServerId, nonce: Option<Hash>) {
-        self.words.insert(from, (nonce, now));
+    pub fn add_word(
+        &mut self,
+        Chamber { now, entry, .. }: &Chamber,
+        from: ServerId,
+        nonce: Option<Hash>,
+    ) {
+        self.words.insert(from, (nonce, *now));
+        if nonce.is_some_and(|nonce| !entry.rejoins.contains(&(from, nonce))) {
+            self.requests.add(*now, Party::Server(from), entry.rank());
+        }
     }
 
     pub fn hear(&mut self, now: Moment, from: ServerId) {
@@ -98,11 +105,9 @@ impl Docket {
             || (is_interrupted && entry.reached_by(moved_us) > entry.reached)
             || (entry.time_us < entry.catch_up_us && entry.catch_up_us <= unix_us)
             || self.next_edition(chamber) != entry.next_edition;
-        // A liar can ask to rejoin or for an entry for ever, and each entry goes to every server. Proofs
-        // come a few at a time, and the liars' mates have them already.
-        let is_asked = self.rejoins().next().is_some()
+        // Proofs come a few at a time, and the liars' mates have them already.
+        let is_asked = self.requests.awaits_next(entry.rank())
             || !chamber.charges.is_empty()
-            || self.awaited_after == Some(entry.rank())
             || entry.annex.recorders.awaits_header();
         is_urgent.then_some(BETWEEN_ENTRIES).or(is_asked.then_some(BETWEEN_REJOINS))
     }

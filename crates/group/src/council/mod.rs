@@ -11,6 +11,7 @@ mod docket;
 mod filings;
 mod message;
 mod overdue;
+mod requests;
 mod sitting;
 
 use std::{
@@ -222,8 +223,8 @@ impl Councillor {
     }
 
     /// A client waits for the entry after the server's.
-    pub fn hurry(&mut self, chamber: &Chamber) {
-        self.docket.awaited_after = Some(chamber.entry.rank());
+    pub fn hurry(&mut self, chamber: &Chamber, from: AgencyId) {
+        self.docket.requests.add(chamber.now, Party::Agency(from), chamber.entry.rank());
     }
 
     /// An error means that the sender has misbehaved. Call [`Councillor::advance`] afterwards.
@@ -260,7 +261,7 @@ impl Councillor {
             (CouncilMessage::Motion(signed), _) => self.on_motion(chamber, signed),
             (CouncilMessage::Bill(part), _) => self.on_bill(chamber, Party::Server(from), part)?,
             (CouncilMessage::Rejoin(nonce), _) => {
-                self.docket.add_word(chamber.now, from, Some(nonce));
+                self.docket.add_word(chamber, from, Some(nonce));
                 if !self.must_rejoin() && self.has_heard_colleagues(chamber) {
                     chamber
                         .effects
@@ -268,7 +269,7 @@ impl Councillor {
                 }
             }
             (CouncilMessage::Remembers, _) => _ = self.survivors.insert(from),
-            (CouncilMessage::Ready, _) => self.docket.add_word(chamber.now, from, None),
+            (CouncilMessage::Ready, _) => self.docket.add_word(chamber, from, None),
         }
         Ok(())
     }
@@ -377,7 +378,7 @@ impl Councillor {
             let bytes = encoded_len(&business) * chamber.council().servers().len();
             self.next_word = chamber.now + REPEAT_EVERY.max(carrying(bytes));
             if sits && self.must_rejoin() {
-                self.docket.add_word(chamber.now, self.me, Some(self.nonce));
+                self.docket.add_word(chamber, self.me, Some(self.nonce));
             }
             business.into_iter().for_each(|message| chamber.tell_council(message));
         }

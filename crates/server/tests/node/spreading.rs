@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use baton_group::ClockNews;
+use baton_group::{ClockNews, CouncilMessage};
 use baton_protocol::testing::Fixture;
 
 use crate::{clock_storms::Dice, cluster::*, crews::*};
@@ -220,4 +220,51 @@ fn every_server_is_shown_a_proof_that_the_council_does_not_log() {
     expose(&mut crews, 2);
     crews.run_screening(22_000, |_, _, it| !matches!(it, Message::Council(_)));
     assert!((0..12).all(|it| crews.node(it).status().evidence.len() == 1));
+}
+
+#[test]
+fn an_agency_or_a_seat_that_keeps_asking_for_entries_gets_few_and_holds_up_no_other() {
+    for is_seat in [false, true] {
+        let mut crews = Crews::in_a_row(4, 1, |charter| charter.limits.outage_s = 600);
+        let mut ask_for = |seconds: u32| {
+            let before = crews.entry(0).height;
+            for _ in 0..10 * seconds {
+                let rejoin = CouncilMessage::Rejoin(Hash::of(Domain::Vote, &crews.unix_us()));
+                match is_seat {
+                    true => (0..3)
+                        .for_each(|it| crews.tell(3, it, HOME, Message::Council(rejoin.clone()))),
+                    false => crews.submit(&Request::Renew),
+                }
+                crews.run_ms(100);
+            }
+            crews.entry(0).height.0 - before.0
+        };
+        assert!(ask_for(22) > 32);
+        let entries = ask_for(20);
+        assert!((4..=6).contains(&entries), "{entries} entries");
+
+        let (before, frame) = (crews.entry(0).height, encode(&Request::Renew));
+        for seat in (0..4).map(ServerId) {
+            crews.testnet.deliver(seat, LinkEvent::Frame(OTHER_AGENCY, frame.clone().into()));
+        }
+        crews.run_ms(600);
+        assert!(crews.entry(0).height > before);
+    }
+}
+
+#[test]
+fn a_status_leaves_out_the_evidence_that_the_client_has() {
+    let mut crews = Crews::in_a_row(4, 3, |_| {});
+    let mut ask_after = |group, known: Option<Hash>| {
+        expose(&mut crews, group);
+        crews.run_ms(1_000);
+        let request = known.map_or(Request::Status, |evidence| Request::StatusAgain { evidence });
+        crews.testnet.deliver(ServerId(0), LinkEvent::Frame(CLIENT, encode(&request).into()));
+        let Some(Response::Status(status)) = crews.run_ms(1).pop() else { panic!("no status") };
+        status
+    };
+    let known = Some(ask_after(1, None).evidence_digest());
+    let [same, other] = [1, 2].map(|it| ask_after(it, known));
+    assert_eq!((same.evidence.len(), same.evidence_left_out), (0, known));
+    assert_eq!((other.evidence.len(), other.evidence_left_out), (2, None));
 }

@@ -684,8 +684,13 @@ impl RecordingClient {
         self.request(region)
     }
 
+    /// Asks our regions' servers, and the council's, which are shown the proofs from all other regions.
     fn survey(&mut self) -> Result<()> {
-        let servers = Vec::from_iter(self.session.world().edition().active_servers());
+        let edition = self.session.world().edition();
+        let rosters =
+            self.tracks.keys().flat_map(|it| [edition.group(*it), edition.former_group(*it)]);
+        let ours = BTreeSet::from_iter(rosters.chain([edition.council().servers()]).flatten());
+        let servers = Vec::from_iter(edition.active_servers().filter(|it| ours.contains(it)));
         self.session.status(now(), &servers, SURVEY_TIME)?;
         self.surveys_open += 1;
         self.next_survey = now().steady + SURVEY_EVERY;

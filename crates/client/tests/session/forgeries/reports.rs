@@ -10,6 +10,7 @@ fn account(replicas: Vec<ReplicaStatus>, evidence: Vec<Evidence>) -> Response {
         council: None,
         caught_up_ticks: 0,
         has_second_store: true,
+        evidence_left_out: None,
         closings: Vec::new(),
         replicas,
         evidence,
@@ -151,4 +152,36 @@ fn a_group_is_stalled_if_more_than_f_say_so_and_at_most_f_deny_it() {
     let agreed = Some(GroupStall { seconds: 3, reason: Some(StallReason::NoQuorum) });
     assert_eq!([verdict(3, 0), verdict(3, 2), verdict(5, 2), verdict(7, 0)], [agreed; 4]);
     assert_eq!([verdict(2, 0), verdict(3, 3), verdict(4, 3), verdict(3, 4)], [None; 4]);
+}
+
+#[test]
+fn evidence_that_a_server_has_sent_once_is_not_asked_for_again_and_stays_in_its_reports() {
+    let (mut bench, server) = (puppets(), ServerId(0));
+    let proofs = [1, 2].map(|seat| bench.fixture.equivocation(Seat(seat)));
+    let answer = |count: usize, is_left_out: bool| {
+        let Response::Status(mut status) = account(Vec::new(), proofs[..count].to_vec()) else {
+            unreachable!()
+        };
+        let evidence = status.evidence_digest();
+        if is_left_out {
+            (status.evidence, status.evidence_left_out) = (Vec::new(), Some(evidence));
+        }
+        (Request::StatusAgain { evidence }, Response::Status(status))
+    };
+    let mut survey = |exchanges: &[(Request, Response)]| {
+        let ticket = bench.ask(|s, now| s.status(now, &[server], TIMEOUT)).unwrap();
+        for (question, answer) in exchanges {
+            bench.run_ms(10);
+            assert_eq!(bench.requests.pop(), Some((server, question.clone())));
+            bench.say(0, answer);
+        }
+        let News::Status(_, reports) = bench.wait_for(ticket) else { panic!("no status") };
+        reports[0].1.as_ref().unwrap().convictions.len()
+    };
+    assert_eq!(survey(&[(Request::Status, answer(1, false).1)]), 1);
+    assert_eq!(survey(&[answer(1, true)]), 1);
+    assert_eq!(survey(&[(answer(1, true).0, answer(2, false).1)]), 2);
+    let stale = (answer(2, true).0, answer(1, true).1);
+    assert_eq!(survey(&[stale, (Request::Status, answer(1, false).1)]), 1);
+    assert_eq!(survey(&[(answer(1, true).0, answer(0, false).1)]), 0, "after a pardon");
 }

@@ -75,7 +75,8 @@ impl ClientService {
                 });
             }
             Request::Renew => {
-                control.with_councillor(now, services, crews, |it, chamber| it.hurry(chamber));
+                control
+                    .with_councillor(now, services, crews, |it, chamber| it.hurry(chamber, agency));
             }
             Request::Motion(signed) => {
                 control.with_councillor(now, services, crews, |it, chamber| {
@@ -145,13 +146,18 @@ impl ClientService {
                 let answer = control.members.answer(&mut services.verifier, link, want);
                 (Response::Editions(answer.ok()??), 0)
             }
-            Request::Status => {
+            Request::Status | Request::StatusAgain { .. } => {
                 let mut status = self.status(services, crews, control);
                 for replica in &mut status.replicas {
                     let heard =
                         crews.of(replica.region).and_then(|it| it.heard_all(&services.peers));
                     replica.heard_all_within_ms =
                         heard.and_then(|heard| (now - heard).as_millis().try_into().ok());
+                }
+                if let Request::StatusAgain { evidence } = question
+                    && evidence == status.evidence_digest()
+                {
+                    (status.evidence, status.evidence_left_out) = (Vec::new(), Some(evidence));
                 }
                 (Response::Status(Box::new(status)), 2 * replicas)
             }
@@ -191,6 +197,7 @@ impl ClientService {
             council: control.council_standing(&services.world),
             caught_up_ticks: control.clock().caught_up_ticks,
             evidence: services.store.proofs.evidence().cloned().collect(),
+            evidence_left_out: None,
             full_links: self.full_links.clone(),
             has_second_store: services.store.log.has_second_store(),
         }
