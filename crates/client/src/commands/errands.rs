@@ -250,7 +250,7 @@ impl Errands {
             let reach = errand.pursuit.on_lead(
                 lead,
                 self.agenda.send,
-                self.watches.has_followed(region, tick),
+                self.watches.will_show(region, tick),
             );
             ask(locator, key, reach);
             self.agenda.stir(key, &mut errand.entry);

@@ -172,7 +172,7 @@ impl Pursuit {
     }
 
     /// Takes the result of a search, and says how to search on. `is_followed` says that the place's
-    /// region has been read ever since the place's tick.
+    /// region has been read ever since the place's tick, and has not stalled.
     pub fn on_lead(
         &mut self,
         (reach, lead): (Reach, Lead),

@@ -114,6 +114,11 @@ impl RegionWatches {
         self.all[region.index()].since <= tick.next()
     }
 
+    /// The same, and it has not stalled. One that has may have played more than it will show.
+    pub fn will_show(&self, region: RegionId, tick: Tick) -> bool {
+        self.has_followed(region, tick) && !self.all[region.index()].was_stalled
+    }
+
     pub fn is_current(&self, region: RegionId, present: Present) -> bool {
         self.all[region.index()].is_current(present)
     }

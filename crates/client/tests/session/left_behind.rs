@@ -178,7 +178,6 @@ fn a_search_does_not_wait_for_a_silent_server_because_another_is_still_shunned()
 
 /// The client has read the west's release, and no block of the middle, whose servers then go down.
 #[test]
-#[should_panic(expected = "known issue G3312")]
 fn an_entity_is_commanded_though_a_region_that_it_has_passed_through_has_halted() {
     let mut fixture = row(3, vec![vehicle(50, 50, Plan::Goto(at(250)))], |charter| {
         add_a_group(charter);
@@ -195,5 +194,5 @@ fn an_entity_is_commanded_though_a_region_that_it_has_passed_through_has_halted(
     (4..8).for_each(|server| bench.set(ServerId(server), Conduct::Down));
     let id = bench.send(set(TRUCK)).id;
     bench.run_ticks(2 * u64::from(PATIENCE_TICKS));
-    assert!(bench.answers().any(|it| it.id == id), "known issue G3312: it has no answer");
+    assert!(bench.answers().any(|it| it.id == id), "it has no answer");
 }
