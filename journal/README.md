@@ -182,6 +182,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [planted](planted.md): a whole run of the planted bugs, and those that escaped.
 - [limits-second-reading](limits-second-reading.md): an attempt to refute each limit, and what it found.
 - [convictions](convictions.md): the council logs who has lied, an amendment pardons, and no clock dates a proof.
+- [spreading-entries](spreading-entries.md): an entry that can wait is offered and fetched once, and proofs go only to mates and seats.
 - [restored-tests](restored-tests.md): a verdict on each fault test that had been loosened.
 - [suspicions](suspicions.md): what became of the things that the review of `b7cb232` suspected.
 - [changed-tests-clock](changed-tests-clock.md): a second reader on the tests that the pledges changed.
