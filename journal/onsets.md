@@ -37,7 +37,8 @@ These runs are on the prompt rig, with five crowds of 0.4 s that came 3 s apart,
 
 In one run each, the priority alone gave 166/307, and the source's changes alone 248/396. This rig's chains are seldom late, so most of the gain is the priority's.
 
-With one crowd of 6 s, the machine's own load hid the change. Three pairs gave 137/265 against 161/256, 318/681 against 246/550, and 356/1,085 against 163/518. The full size was not played.
+With one crowd of 6 s, the machine's own load hid the change. Three pairs gave 137/265 against 161/256, 318/681 against 246/550, and 356/1,085 against 163/518.
+On a quieter machine, `c56731af` gave 88/300, 102/251 and 121/269, and in turn the code with this entry gave 101/223, 88/216 and 94/238. That has other changes too. The full size was not played.
 
 ## On a full link
 
@@ -51,9 +52,10 @@ On the uneven rig, such early bytes took the time from the source's third precom
 | and early bytes and seals | 22.5, 26.0, 20.9, 27.6 | 0.6, 6.2, 2.3, 8.0 |
 | and a room that keeps long bytes apart from later seals | 18.5, 11.5, 16.5 | 0.3 to 0.7 |
 | that room, with neither early bytes nor seals | 21.5, 24.2, 18.5 | 0.4 to 0.6 |
+| **as it was kept,** with later changes too | 21.9, 18.7, 12.3, 11.7 | 0.3 to 0.4 |
 
 A stretch that leaves with the prevote gets in front of the last block's certificate, which then comes up to a second after its own bytes. Meanwhile later seals overtake it, and a seat's room holds only three blocks.
-So the bytes can be dropped, and cross the link again. The larger room mended the bystanders, but by itself it was slower, which we did not trace. None of the three was kept. This is the best lead for [L1632](bugs/L1632-a-crowd-is-slower-on-a-small-link.md).
+So the bytes can be dropped, and cross the link again. The larger room mended the bystanders, but by itself it was slower, which we did not trace. None of the three was kept. The old code and the new both have a fast state and a slow one, and these runs are too few to say how often each comes. This is the best lead for [L1632](bugs/L1632-a-crowd-is-slower-on-a-small-link.md).
 
 ## What else lost, or was not built
 

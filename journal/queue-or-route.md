@@ -25,6 +25,9 @@ These are from the model in `transport/src/pace/tests.rs`. Each cell is the p99 
 The second row broke two tests' bounds, since the flows took their own rest for room and overshot. The third would do in the model. But a rest must drain the whole queue while votes and small flows go on, or the shortest delay creeps up.
 Twice the delay does that only if the resting flows have half of the link, and four times if they have a quarter.
 
+On real processes, 24 servers had links of 100 Mbit/s and 3 s of `overrun.toml`'s crowd. `c56731af` and a build with this and other changes ran in turn, and every audit passed.
+The crowd's p99 was 5.8, 6.0 and 6.5 s before, and 5.7, 5.7 and 6.6 after. Its bystanders' p99 lag was 354, 475 and 567 ms, and then 444, 446 and 372. No real route was lengthened.
+
 These were reasoned, and not built:
 
 - **A lower threshold at the receiver** would be one rule in place of two. But all the flows of a path would then discount the queue, also those that have not rested. A small greedy flow could add 38 ms to it every second.

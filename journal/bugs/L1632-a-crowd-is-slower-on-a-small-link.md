@@ -8,6 +8,6 @@
 
 **Cause.** It was not traced. The builds differ in more than bets. The later ones sent 30 to 45% more bytes between servers, so notices and early copies of batches are suspected.
 
-**Tried again.** On links of 4 Mbit/s, [such a crowd](../onsets.md#on-a-full-link) takes 10 to 13 s in four runs of five, and 20 in the fifth. Sending more of its batches ahead of their certificates made it 21 to 28, since they then crossed the link twice.
+**Tried again.** On links of 4 Mbit/s, [such a crowd](../onsets.md#on-a-full-link) took 10 to 13 s in ten runs, and 19 to 22 in four. Sending more of its batches ahead of their certificates made it 21 to 28, since they then crossed the link twice.
 
 **Tests.** None yet.
