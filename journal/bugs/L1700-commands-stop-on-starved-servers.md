@@ -10,5 +10,6 @@
 
 **Tried again.** It has not come back. With every server at 0.11 cores for 35 s and a move, all 760,000 commands were answered, both before and after the fix of [L1942](L1942-a-late-client-sent-lists-that-had-expired.md).
 Their p99 was 1.1 s with ticks 0.9 s late, and 2.2 s with ticks 1.5 s late, on a shared machine. The cause may have been that bug, or G1541.
+Two whole runs of `starved.toml` at format 12, with no move, also answered all their 1.5 million commands.
 
 **Tests.** None yet.
