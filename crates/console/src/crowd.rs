@@ -1,9 +1,6 @@
 //! What a server asks of its machine while a crowd crosses. See `journal/crowds-first.md`.
 
-use std::{
-    thread::{self, ThreadId},
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use rustix::process::{getpriority_process, setpriority_process};
 
@@ -15,29 +12,21 @@ const CROWD_LASTS: Duration = Duration::from_secs(2);
 /// This gives a thread nine times the weight of a calm server's.
 const NICENESS_SHED: i32 = 10;
 
-/// While a crowd crosses, it keeps the allocator's long buffers and raises the priority of the thread that made it.
+/// While a crowd crosses, it keeps the allocator's long buffers and raises the calling thread's priority.
 ///
 /// A crowd's server needs several times the CPU of a calm one. With an equal share of a full machine it
 /// waits for a core longer than it runs, and the crowd queues at the border.
+#[derive(Default)]
 pub struct CrowdWatch {
-    thread: ThreadId,
     last_crowd: Option<Instant>,
     /// The niceness to go back to, while the priority is raised.
     calm_niceness: Option<i32>,
 }
 
-impl Default for CrowdWatch {
-    fn default() -> Self {
-        Self { thread: thread::current().id(), last_crowd: None, calm_niceness: None }
-    }
-}
-
 impl CrowdWatch {
-    /// The few blocks that another thread commits are left out, since that could change only its own priority.
+    /// Call it on the thread that votes.
     pub fn on_crossings(&mut self, count: usize) {
-        if thread::current().id() == self.thread {
-            self.on_crossings_at(Instant::now(), count);
-        }
+        self.on_crossings_at(Instant::now(), count);
     }
 
     fn on_crossings_at(&mut self, now: Instant, count: usize) {

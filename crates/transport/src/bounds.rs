@@ -19,9 +19,7 @@ pub const SILENT_SWEEPS: u32 = 9;
 const _: () = assert!(SILENT_SWEEPS > 4 * IDLE_SWEEPS);
 /// While a server is at work, a second thread sends its keepalives this often.
 pub const BUSY: Duration = Duration::from_millis(500);
-/// It begins once a sweep is this late. One that is less so only waits for a core, or for the end of a step.
-pub const OVERDUE: Duration = Duration::from_millis(100);
-/// It ends when the sweep is this late. A server that has not looked at its sockets since then is stuck.
+/// But not for longer than this. A server that has not looked at its sockets since then is stuck.
 pub const BUSY_MAX: Duration = Duration::from_secs(60);
 /// A connection for bulk is given longer, since it is the first to suffer on a full link, and the one
 /// for votes already watches for a partition.

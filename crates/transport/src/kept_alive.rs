@@ -14,7 +14,6 @@ use baton_protocol::{Class, FullLinks, Link, Outlet};
 use crate::{Endpoint, bounds, clock::steady};
 
 /// It locks the endpoint for each call, so that a second thread can send keepalives in between.
-#[derive(Clone)]
 pub struct KeptAlive<'a>(&'a Mutex<Endpoint>);
 
 impl KeptAlive<'_> {
@@ -32,7 +31,7 @@ impl KeptAlive<'_> {
         })
     }
 
-    /// The thread for keepalives sends nothing while this is held.
+    /// The second thread sends nothing while this is held.
     pub fn lock(&self) -> MutexGuard<'_, Endpoint> {
         self.0.lock().expect("the endpoint has not panicked")
     }
