@@ -198,6 +198,19 @@ fn a_spare_certificate_leaves_with_the_next_notice_or_else_after_twenty_ms() {
 }
 
 #[test]
+fn after_the_next_notice_a_spare_certificate_leaves_with_the_next_seal_if_that_is_near() {
+    for (late_ms, sent_ms) in [(28, 28), (35, 50)] {
+        let mut story = distant(&PROCESSION);
+        story.run_until(|story| story[A].height() == DEPARTURE.0);
+        let height = DEPARTURE.0 + 1;
+        commit_late(&mut story, late_ms);
+        assert_eq!((story[A].height(), sent(&story, 2, height + 1)), (height, vec![NOTICE]));
+        story.run_until(|story| sent(story, 1, height).contains(&CERTIFICATE));
+        assert_eq!(story.now.0 / 1_000, u64::from(height) * 50 + sent_ms);
+    }
+}
+
+#[test]
 fn only_a_late_seat_says_so_and_once_to_each_server_that_hurries_to_it() {
     for (late_blocks, told) in [(0, 0), (5, 1)] {
         let mut story = distant(&PROCESSION);
