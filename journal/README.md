@@ -19,8 +19,8 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [one-copy](one-copy.md): a command has one copy outstanding, pinned to one stay of its entity, which replaced recalls, permits and set-backs.
 - [given-up-calls](given-up-calls.md): a hang-up or a higher generation gives a call up, and its writes then undo no later one.
 - [named-people](named-people.md): each person has a token of their own, and their order is synced under a reserved id before it is issued.
-- [order-of-writes](order-of-writes.md): a region refuses a write that another has overtaken, and a turn keeps that from starving anyone. It is modelled, and not yet built.
-- [killed-callers](killed-callers.md): a caller writes its last tick down first, in a file that it keeps locked, so the next program knows what a dead one left in doubt.
+- [order-of-writes](order-of-writes.md): a region refuses a write that another has overtaken, and a turn keeps that from starving anyone.
+- [killed-callers](killed-callers.md): a caller writes its last tick down first, in a file that it keeps locked, so the next program knows what a dead one left in doubt. Regions have taken that over.
 - [python-behind-proxies](python-behind-proxies.md): loads that fit a proxy, watches that outlast its resets, more connections and forks.
 - [late-machines](late-machines.md): the pacer took slow hosts for full links, which was most of the collapse at full size.
 - [onsets](onsets.md): the slowest 1% of a stampede are its first batches, and what stands in the way of backlogs and bystanders.

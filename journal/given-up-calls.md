@@ -1,5 +1,7 @@
 # A call that was given up never undoes a later one
 
+This now holds only bare writes in order. For all others, [regions keep it](order-of-writes.md).
+
 ## The problem
 
 The client already kept a write that the *gateway* had given up from undoing a later one ([G804](bugs/G804-an-unknown-command-undid-a-report.md), [G900](bugs/G900-an-unknown-row-undid-a-command.md)). It never heard that the *caller* had.

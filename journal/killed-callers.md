@@ -1,5 +1,7 @@
 # A killed caller's doubts outlive it
 
+These files are gone, since [regions keep the order](order-of-writes.md).
+
 ## The problem
 
 [A call that was given up](given-up-calls.md) undid no later one only while its caller lived to remember it. For 15 s after a Python program or `baton send` was killed, its last write could undo one of the next program ([G1800](bugs/G1800-a-killed-caller-undid-the-next.md)).

@@ -1,42 +1,53 @@
 # Regions keep the order of writes
 
-This rule is modelled, and not yet built. Until it is, [G1123](bugs/G1123-a-batch-that-timed-out-undoes-the-next.md) and [G1800](bugs/G1800-a-killed-caller-undid-the-next.md) are open.
-
 ## The problem
 
-Callers keep the order of writes, with [generations, leases and first ticks](given-up-calls.md) and [lock files](killed-callers.md), in two languages. A killed program's late write still undoes one that another machine has had confirmed.
-That was called a limit, since a dead caller looks like a live one on a slow link, whose write must apply. But it need not apply *at once*. A live caller can be refused and ask again, and a dead one cannot.
+Callers kept the order of writes, with [generations, leases and first ticks](given-up-calls.md) and [lock files](killed-callers.md), in two languages. A killed program's late write still undid one that another machine had had confirmed ([G1123](bugs/G1123-a-batch-that-timed-out-undoes-the-next.md), [G1800](bugs/G1800-a-killed-caller-undid-the-next.md)).
+That was called a limit, since a dead caller looks like a live one on a slow link, whose write must apply. But it need not apply *at once*. A live caller can be heard from again, and a dead one cannot.
 
 ## The rule
 
-1. Each write leaves a *mark* on its entity's motion, on the rest of it, or on both, which has the tick, the caller and its generation, and goes wherever the entity or its freed key goes.
-2. A write carries `since`, a tick of that entity's own history that its caller had from a read or a refusal, and is refused as *overtaken* if a part that it writes has a later mark, unless its own caller left that in the same or an earlier generation.
-3. A caller raises its generation whenever it gives a call up, and only that caller asks again, only after such a refusal, and for the rest of that entity's batch too.
+1. A write's *guard* says what had been certified when its caller was last *heard* from.
+2. A region refuses it as *overtaken* if another writer has since left a *mark* on the part that it writes: the entity's motion, the rest of it, or both.
+3. The client asks again once it has heard from the caller after that refusal.
 4. A write that is overtaken twice gets the entity's *turn* for twice as long as it has waited, and meanwhile every write that has waited less is refused.
-5. A bare request, which names no caller, leaves its mark and waits for a turn, but is never overtaken.
+5. A *bare* write has no guard. It waits for a turn, and is never overtaken by a mark.
 
-So a write that was given up undoes none that took effect after that. The one exception is a call that its own caller had open at the same time, where either order is right.
-That rests on no clock, lease, wait or file, and on nothing that a gateway remembers. Only the turn has a length, and a wrong one costs time alone.
+So a write that was given up undoes none that took effect after that. The one exception is a call that its own program had open at the same time, where either order is right.
+That rests on no clock, lease, wait or file. Only the turn has a length, and a wrong one costs time alone. [The specification](../lab/spec/region.md#the-order-of-writes) has the details.
+
+- **Being heard.** A program that holds the client is heard all the time. Any other fetches a moment from its gateway, in `baton-since`, and shows it again. Python does so every 50 ms at first, and then ever more seldom.
+  A moment counts the blocks that the client had verified, so the client can say how far each region had then got.
+- **What has no marks** counts as written when it came into its region, and whenever anything else there without marks was. So a bare write to such an entity only stores one tick, and old marks can be left behind at a border.
+- **Keys** need no marks. A home already notes when it freed a key, and refuses a `Bind` whose caller has not been heard from since.
+- **A write that is made from a reading** has the tick of that for its guard, and is never asked for again. That closes [B3151](bugs/B3151-the-bridge-erased-confirmed-tags.md) and [B3652](bugs/B3652-a-redraw-replaces-a-change-in-its-round-trip.md).
+- **An older world** is guarded before it takes up format 12, since no stored block has a guard. Until then an entity's first guarded write is always refused once, which begins its marks.
+
+## The first design, and a second reader's verdict
+
+The first design was modelled in 3a57d568. In it every write left a mark, marks went home with a freed key, and *the caller* asked again, with a `since` for each command and row.
+
+The second reader found no counter-example in that model, and kept its marks, parts and turn. The plan was changed in four ways, and the model with it.
+
+| the plan | what was built | why |
+| --- | --- | --- |
+| The caller asks again | The gateway does, once it has heard from the caller | The gateway's client already keeps a batch's order and each key's steps. Otherwise Python, streams and every program would have had to, with a new field in each command, row and answer |
+| A `baton-caller` makes a write guarded | Only `baton-since` does | The old Python package, and any program that follows format 11's documents, would have failed at its second write |
+| Every write leaves a mark | Only where a guarded one has been | The main path is bare. Every commanded entity would have taken marks across every border |
+| A freed key takes its marks home, and a binding hands them on | The home's own record is enough | That spares new fields in three steps, three replies and two records |
+
+The reader also found four holes, which the first model could not show.
+
+- **A row with no tick was dated on arrival.** A dead caller's late row would then be the newest, and if it applied first, the next program's was `superseded`. Such a row is now dated by its greeting. If it meets another of its own tick, or a retirement that applied while it was under way, it takes the next tick.
+- **One client merges the rows of a key,** and a new entity had the kind and label of the first. They now come only from the writer whose guard has bound the key, or one that has been heard from since.
+- **A borrower could have held the turn for ever,** by claiming to have waited longest. A lender's commands now go first.
+- **An overtaken command stands in its entity's queue.** It waits 15 s for its caller, or 5 s if another's is behind it, and not at all after a hang-up. A row waits outside its key's queue.
 
 ## The models
 
 [`order`](../lab/spec/src/order.rs) has one key, two regions that tick independently, and up to three calls. Any call may be given up at any moment, and is delayed without bound.
-The entity is released, accepted, refused, removed and born again, and a free key's marks last for two ticks. `Use` is a write that only needs the entity, as a boarding needs its vehicle.
-
-| calls, by caller | regions | ticks | outages | states |
-| --- | --- | --- | --- | --- |
-| A sets; B sets | 2 | 5 | yes | 292,132 |
-| A reports; B removes | 2 | 5 | yes | 380,826 |
-| the same | 2 | 7 | | 1,441,277 |
-| A removes; B removes and reports in a batch | 2 | 5 | yes | 730,228 |
-| A uses and removes in a batch; B uses | 2 | 5 | yes | 953,067 |
-| A sets and removes in a batch; a bare request sets | 2 | 5 | yes | 319,911 |
-| A removes, and later sets; B reports | 2 | 4 | | 851,373 |
-| A reports and sets in a batch, and later removes; B reports | 2 | 4 | | 1,769,466 |
-| A and C write back a list that they have read; B sets | 2 | 4 | | 2,601,984 |
-| two threads of A set; B sets | 1 | 5 | | 92,738 |
-
-In none is a write undone, applied twice or out of its batch's order, or a tag lost.
+The entity is released with or without its marks, accepted, refused, removed and born again, and its home forgets a removal after two ticks. `Use` is a write that only needs the entity, as a boarding needs its vehicle.
+With two calls it runs for 5 or 7 ticks, and with three for 4 or 5. In none is a write undone, or a tag lost.
 
 [`order::turns`](../lab/spec/src/order/turns.rs) has writers that never rest, and counts time from the present, so its runs have no end. A near writer's round trip takes 1 or 2 ticks, a distant one's 3 to 6, and a turn at most 8.
 
@@ -48,40 +59,36 @@ In none is a write undone, applied twice or out of its batch's order, or a tag l
 | one distant, one near, one near and bare | 16 | 80,985 |
 | two distant, of which one may die at any moment, and one near | 27 | 1,288,361 |
 
-All the tests take 64 s of CPU.
-
 ## The counter-examples
 
 Each is a `Flaw`. *Old* is the write that was given up, and *new* the one that it undoes.
 
 | without the rule | what happens |
 | --- | --- |
-| `SinceFromAnyRegion` | Old has tick 1 from a leading region. New applies at tick 1 of a lagging one, so its mark is not later. With one region this is sound. It was the first design |
-| `SinceFromSource` | The source has released the entity, and is read at tick 3. The destination lags, accepts at 2, and applies new at 3. So a frozen entity gives the tick of its release |
-| `SinceFromClock` | Old has the tick that is due, an outage takes the clock back, and new applies before that tick. With no outage it is sound for a write that is sent after the other was given up |
-| `BorderDropsMarks`, `RiderDropsMarks` | New applies, the entity crosses, and old finds no mark |
-| `RemovalDropsMarks`, `BindingDropsMarks` | An old report revives a key that was removed |
-| `KeyComesHomeEarly`, `BornEarly` | A key's marks pass to a lagging region, and are dated, or followed by new's, no later than old's `since`. So a key's steps follow each other in ticks, as a handoff's do |
-| `ForgottenIsUnwritten` | An old report waits until the removal's marks are dropped |
-| `AgeByClock` | The same, though a write lasts no longer than a mark: its last tick was counted from a clock that an outage then took back. So a key with no marks counts as written just before the oldest tick that its home remembers, which bounds a write's age in the home's own ticks |
-| `RemovalChecksOnePart`, `UseLeavesNoMark`, `BareLeavesNoMark` | An old removal erases an entity that has since been set, boarded, or written by a bare request |
-| `ExemptsGateway` | Old and new come from two callers through one gateway, and old passes as that client's own. This too was in the first design |
-| `KeepsGeneration` | Old passes its own caller's new |
-| `AsksAgainInOldGeneration` | A thread asks again, after another thread has given old up. Its mark has the old generation, and lets old in |
-| `UseSignsItsMark` | A dead caller's boarding, which the vehicle's marks do not check, makes the mark its own, and its removal then passes. So an unchecked write leaves a mark with no name |
-| `GatewayAsksAgain` | The gateway repeats a dead caller's write with a fresh `since` |
-| `AsksAgainAfterUnknown` | The write applies twice. So it does after a refusal that is not certified, which may be false |
-| `BatchGoesOn` | A batch's drive is overtaken, and its set, which has another mark, applies first |
+| `TickOfAnyRegion` | Old has tick 1 from a leading region. New applies at tick 1 of a lagging one, so its mark is not later. With one region this is sound |
+| `TickBeforeArrival` | The same, though the tick is of the region that old goes to: the entity brings new's mark from a lagging one |
+| `ArrivalIsNoWrite` | New applies, the entity crosses without its marks, and old finds none |
+| `UnmarkedIsUnwritten`, `BareLeavesNoMark` | New is bare |
+| `BindsWhatWasFreed`, `ForgottenIsUnwritten` | An old report revives a key that was removed, at once or when that is forgotten |
+| `AnyReportCreates` | A key is removed and bound again, and an old report creates its entity |
+| `RemovalChecksOnePart`, `UseLeavesNoMark` | An old removal erases an entity that has since been set or boarded |
+| `UseSignsItsMark` | A dead caller's boarding, which the vehicle's marks do not check, makes the mark its own, and its removal then passes |
+| `ExemptsGateway` | Old and new come from two callers through one gateway, and old passes as that client's own |
+| `KeepsItsName` | Old passes its own program's new |
+| `AsksAgainUnderOldName` | A thread is heard from after another has given old up. Its mark has the old name, and lets old in |
+| `GatewayAsksUnheard` | The gateway repeats a dead caller's write with a fresh tick |
 | `RetagsUnread` | The TAK bridge asks again with the refusal's tick, and erases the list that overtook it |
 | `NoTurn` | A feed overtakes every attempt of a distant commander. **Without the turn, the design fails** |
 | `FirstComeFirstServed` | Two near writers pass the turn between them |
 | `FixedTurn`, `BorderDropsTurn`, `BareIgnoresTurn` | The turn is over, lost or ignored before the commander's next request has come |
 | `EndlessTurn` | A caller dies with the turn, and nobody writes again |
 
+The first model also refuted a guard that has the tick which is due, since an outage takes the clock back.
+
 Two cases remain, and a test shows each.
 
 - A bare request that was given up can undo a later write. It has the same bytes at the same time as a new one.
-- A caller whose round trip is longer than any turn can starve. So a turn has no fixed bound, and only its own write's last tick cuts it short.
+- A caller whose round trip is longer than any turn can starve. A turn lasts at most 300 ticks, which bounds what a dead caller can hold up.
 
 **Some writer must wait.** A write cannot be applied over another until its caller has been heard from after that one, or it might have been dead by then. So a distant order gets in only if nobody writes that part for one of its round trips, and any rule must hold a busy feed up for so long.
 
@@ -98,97 +105,51 @@ These were reasoned, and not modelled.
 
 ## What it costs
 
-All this is counted, and not measured.
-
 | | |
 | --- | --- |
-| a mark | 16 bytes: 4 for the tick, 8 for a hash of the agency and the caller's id, and 4 for the generation |
-| an entity, in memory, checkpoints and releases | nothing until it is written, and then 16 or 32 bytes. A turn adds 8 while it lasts |
-| a free key | 32 bytes more in the record that it has already, for as long |
-| a command | 20 bytes, beside the 180 that a steer costs |
-| a bulletin | 20 bytes for each call that has rows in it, and 8 more for each row that asks again |
-| a caller that was the last to write that part, or an entity that nobody has written | no round trip more, and no read. That covers a steady feed, at a comparison and a store for each row |
-| a caller that has read the entity, as `baton send` and the bridge do | none, unless somebody has written since |
-| any other first write after another caller's | one round trip more. A restarted feed sends its first table twice |
-| an order against a feed that writes within each of its round trips | two more. That entity's rows wait for one, and so does their table's answer |
+| a bare write | no bytes. It stores one tick for its region, which takes 9 bytes in a checkpoint |
+| a guard | 18 bytes in Borsh, or 22 once it has been refused. Packed, it takes under a byte if it is the same as the one before. A bulletin has one for all its rows |
+| marks | 27 bytes in a checkpoint or a release, and 35 with a turn. They cross borders for 1,200 ticks after the last write. In memory they take about 100 bytes |
+| a caller that was the last to write that part, or whose gateway has lately read that region | no round trip more |
+| any other first write, or an entity's first in a region that has bare writes all the time | one ping and one round trip more |
+| an order against a feed that writes within each of its round trips | two more. That entity's rows wait for one |
 | a caller that dies with the turn | that entity waits for twice as long as the caller had |
+| a call in Python | two requests for each 50 ms at first, and for each half second after 2 s. With over 16 calls open, one for each half second |
 
-Python no longer needs a greeting or a thread for each call, and nobody waits 15 s after a kill or a restart.
+Nobody waits 15 s after a kill or a restart any more.
 
-## What the models leave out
+## On real processes
 
-- They are two. The turn only ever refuses, so it cannot break the first one's invariants. But no model has a turn beside a batch, a use or a removal, or a crossing that takes time.
-- A key's steps are one step each. A lost `Unbind`, an expired reservation and two gateways that bind at once are left to the rules that they have.
-- Each write has a tick of its own. Rows have no dates, and none is superseded or left out.
-- Closures and shapes are taken for an entity that never moves, and a spawn by key for a report if the key is free and a use if it is not.
-- Copies, dedup counters and liars are in [the other models](model-checking.md). Quotas, loans and the gateway's memory of homes' ticks are in none.
+Forty programs at a time were killed in the middle of a set, drive, report, removal, retirement or spawn, behind a relay that delayed all that they sent by 0.1 to 1.2 s. Each had a state folder of its own.
+The next program then made a write that the old one could undo, in 85% of the rounds through another gateway. There were two regions and four servers, on a machine with about five times as much work as cores.
 
-## How to build it
+| | rounds | undone |
+| --- | --- | --- |
+| before | 200 | 55 |
+| marks alone | 400 | 2 |
+| as built | 1,200 | 0 |
 
-Steps 1 to 3 change nothing for users, since a write with no guard is bare. Steps 4 to 6 must land together.
+In those two a dead caller's retirement applied *first*, and swallowed the next program's report or spawn, which was under way. A retirement counts as a removal from when it applies, and one client takes a spawn to be answered by a retirement that came after it.
+`a_dead_callers_retirement_that_applies_first_swallows_no_report_or_spawn_that_was_under_way` has both.
 
-**1. Types, in `crates/protocol`.**
+## What is left
 
-```rust
-pub struct Writer { caller: u64, generation: u32 }
-pub struct Mark { tick: Tick, writer: Option<Writer> }
-pub struct Turn { first_refused: Tick, until: Tick }
-pub struct Marks { motion: Mark, rest: Mark, turn: Option<Turn> }
-/// A bare write has no writer. `since` is tick 0 if its caller knows nothing.
-pub struct Guard { writer: Option<Writer>, since: Tick, first_refused: Option<Tick> }
-```
+- A bare write is as before, so the gateway keeps its generations, first ticks and prolongations, and the client its queue of what was given up. The manual's examples with `curl` are bare, since one request cannot show that its caller lives.
+- Events show neither guards nor marks, so the audit cannot check the rule, and the simulator kills no client. Half of its clients guard their writes, under the judge's other checks.
+- Two gateways' dates differ by as much as their times are uncertain. So a removal with no tick can be `superseded` by a dead caller's report whose greeting came within that time before it. A report can too, if that is over two ticks.
+- The models have no dates, no turn beside a batch or a removal, and one step for each of a key's. Copies, the order of a batch and liars are in [the other models](model-checking.md).
 
-Stored bytes must keep their meaning, so add variants, and no fields. `Order::Guarded(Guard, Box<Order>)` wraps a copy, a `RetireSeen`, a closure, a `Draw` or an `Erase`. A new kind of bulletin has a guard for each run of rows.
-`Marks` go in `Resident`, beside the dedup counters and behind a flag as `Extras` are, so riders carry them and readers never see them. `Obstacle` and `RowReply` each get `Overtaken`.
-Gate all of it on `Edition::plays_format12`, or on the next format if 12 has been released. Before the gate a guard is `Malformed` and nothing leaves a mark, so a gateway refuses a guarded write as `unavailable`.
+## Tests that changed
 
-**2. The region,** in a new `tick/marks.rs`, and again in the audit's replay and in `lab/spec/region.md`.
-
-| write | is checked against, and marks |
-| --- | --- |
-| a report, a `Renew`, `Steer`, `Drive`, `Board`, `Alight` | motion |
-| `Set`, `Label`, `Invite`, `SetDown`, `Offer`, `Accept`, `Recall` | the rest |
-| `Retire`, `RetireSeen`, a removal | both |
-| the vehicle of a `Board`, and the live entity that a spawn by key finds | only its turn. It marks the rest, with no writer |
-| a closure; a `Draw` or an `Erase` | one mark of the region's; one of the agency's. Neither is ever dropped, and a refused `Draw` uses up no upload |
-| a spawn with no key, an `Upload` | nothing |
-
-- Check after `WrongAgency`, `Replayed` and `OutOfOrder`, and before `Superseded`. A `since` or `first_refused` that is not in the past is `Malformed`. Every answer that a caller takes for success leaves a mark, so a superseded row does too.
-- A write with no `first_refused`, or a later one than the turn's, is refused while there is a turn. Otherwise, if it is overtaken and has a `first_refused`, it takes the turn until `now + 2 * (now - first_refused)` or its `valid_until`, whichever is sooner. Any write that applies ends the turn.
-- A guest's boarding never passes the host's turn, whatever it claims to have waited.
-- `Overtaken` does not raise the dedup counter. So a copy that is pipelined behind it is `OutOfOrder`, as after `Busy`.
-- A release whose marks are later than its batch, or whose turn would outlast any command, is `Invalid`.
-- The note that an entity is gone keeps its marks, and `Gone` gives them. `Unbind` takes them home, which dates both by its own tick. If the note has expired, they have no writer.
-- A free key with no record counts as written, by nobody, one tick before the oldest record that could still be kept. A binding keeps the key's marks, `Bound` gives them, and `Create` is judged against them and gives them to the entity.
-
-**3. The client.**
-
-- Each step of a key is valid only after the tick of the reply that it follows.
-- `Overtaken` ends a guarded command, and all of its call's commands that are queued behind it for that entity, whose outstanding copies must be answered first. Other calls' commands go on with a new `after`. For a bare write the client itself asks again, with `first_refused`.
-- A waiting row is replaced only by a newer one of the same caller. A tolerance leaves a row out only as a `Renew` under its own guard.
-
-**4. The gateway.** `baton-caller` and `baton-generation` keep their form, and become the `Writer`. `baton-first-tick` and `baton-last-tick` stay as bounds that a caller may want.
-
-- An entity that is read, and each `overtaken` failure (HTTP 409, gRPC `ABORTED`), has a `since`. It is opaque text, which holds the entity's id or key, the tick and `first_refused`, so that the gateway can refuse one that is for another entity. The tick is that of a certified block in which the entity was live, or else of its release.
-- A command gives it back in a field, a table in a column, and a call with one write in `baton-since`. A `since` with no `baton-caller` is `invalid`.
-- `baton-run` comes with every answer, and also holds a count that the gateway raises as it verifies blocks. For each region the gateway keeps a few pairs of count and certified tick.
-  For a key with no entity, it raises `since` to the newest tick of the home that it had by the caller's count. So a feed's new keys are not refused. Another run's value, or none, costs one refusal, and is no longer `unavailable`.
-- On a stream, an entity with an overtaken command stays barred until a command for it comes with that refusal's `since`.
-- A hang-up still stops a call's copies, but only to save work. `baton-prolong` is `invalid`, and the message names the upgrade step.
-
-**5. The callers.**
-
-- Python has one id for each process, and a new one after a fork. It raises the generation whenever a call ends unanswered or `unknown`, and reads it anew for each attempt. It asks again for what was overtaken, in order, until its timeout, and gives a last tick that follows that timeout.
-- `baton send`, the event list's player, the bridges and `baton-sumo` do the same through the client. The player notes each attempt in its journal, as it notes copies.
-- The TAK bridge gives each list of tags a new caller id, so that none of its own writes hides another's, and the `since` of its reading. After a refusal it reads again, and keeps only `first_refused`. That closes [B3151](bugs/B3151-the-bridge-erased-confirmed-tags.md).
-
-**6. What goes.** `intents.py`, `doubts.py` and most of `calls.py`; `crates/baton/src/intents.rs`; the gateway's `calls/maxima.rs`, and the generations and prolongations in `calls.rs`; and the bridge's following of blocks in `tagging.rs`. That is about 900 lines.
-`commands/precedence.rs` and `in_order.rs` order the writes of a caller with no id on one connection, which is promised. They can go only if the gateway makes each connection a caller, raises its generation at a reset, and asks again for it while its call is open. That is not modelled.
-
-Each test of those files is first restated against the new rule. `test_a_killed_program_undoes_no_write_from_another_machine` loses its `xfail`.
-
-**The upgrade steps,** for the changelog.
-
-- A program that uses Python or `baton send` needs only the new package. The old package has a new id for each call, so its second write to an entity fails as `overtaken`. The folder `calls` in the state folder may be deleted.
-- A program that sends `baton-caller` keeps one id while it runs, and sends an `overtaken` write again with the answer's `since`. In place of `baton-prolong`, it gives a later last tick, or none.
-- A bare request works as before.
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `test_a_killed_program_is_fenced_at_its_own_gateway`, `…is_waited_out_by_any_other_way`, `test_a_killed_baton_send_is_waited_out` | renamed. The second no longer checks that the next program has waited | The same faults, and the later write must stand. The old one now comes while it is still valid |
+| `test_a_delayed_removal_does_not_undo_a_command_through_another_run` | no longer checks that the later write has waited | As above. It now also waits 20 ticks before it looks |
+| `test_a_call_that_was_given_up_is_refused_if_it_comes_after_any_threads_next` | the old table applies no row, where it was refused whole | The later write must stand, as before |
+| `test_baton_send_keeps_behind_a_dead_program_when_an_outage_sets_the_clock_back` | a real call from within the outage, in place of a file | It is delivered after the resume, and must undo neither a set nor an erasure |
+| `test_a_record_from_the_far_future_is_named_and_not_waited_for`, the six tests of Python's files, `test_only_a_write_that_could_be_undone_waits_for_another_runs_doubts`, `only_the_files_that_nobody_holds_count_and_those_with_no_call_are_removed` | removed with the files and the waits | Nothing is read or waited for. `test_a_dated_feed_goes_on_at_once_through_another_run_and_is_not_undone` and `test_a_call_that_a_living_worker_gave_up_undoes_no_write_of_its_program` have their promises, and are unchanged |
+| `erased_tags_are_given_back_unless_somebody_has_given_others_since` | replaced | No tag is erased. The two tests of that on real processes are unchanged |
+| `a_long_drawing_takes_effect_whole_in_one_tick_and_once_across_a_restart` | the checkpoint also has the tick of the last bare write | It still compares the whole appendix |
+| `test_a_table_that_may_have_taken_effect_is_not_called_refused` | its mock answers the greeting | Nothing else has changed |
+| `test_a_redraw_keeps_a_status_that_is_given_in_its_round_trip` | waits until the page has drawn, and not for 30 s | It now also demands that the redraw succeeds |
+| the model `order` | rewritten for the rule that was built | It has the same calls and the same invariant. Its flaws for clocks, for marks on keys and for callers that ask again went with those |

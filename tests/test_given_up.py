@@ -12,7 +12,6 @@ import baton
 import grpc
 import pytest
 from baton import Metres, Set
-from baton.doubts import DatedRows, Doubts
 
 from conftest import eventually, free_ports
 
@@ -61,8 +60,6 @@ def test_a_delayed_removal_does_not_undo_a_command_through_another_run(
         remove, delayed = old._line.stub.Remove, []
 
         def interrupted(table, metadata):
-            if not table.key:
-                return remove.future(table, metadata=metadata)
             delayed.append((table, metadata))
             raise KeyboardInterrupt
 
@@ -74,27 +71,11 @@ def test_a_delayed_removal_does_not_undo_a_command_through_another_run(
             first.kill()
         second = world.gateway(*listen) if restarts else world.gateway()
         with baton.connect(second.address) as new:
-            tick = new.send(Set(truck, "later")).tick
+            new.send(Set(truck, "later"))
             with contextlib.suppress(grpc.RpcError):
                 remove(table, metadata=metadata, timeout=60, wait_for_ready=True)
+            new.clock.wait(new.tick_due() + 20)
             assert new.find(truck).attributes == b"later"
-            assert tick > int(dict(metadata)["baton-last-tick"])
-
-
-def test_only_a_write_that_could_be_undone_waits_for_another_runs_doubts():
-    doubts = Doubts()
-    doubts.note(300, DatedRows(5, 10, removed=["old"]))
-    doubts.note(200, DatedRows(20, 20, removed=["bus"]))
-    doubts.note(100, DatedRows(20, 20, reported=["car"]))
-    spared = [
-        DatedRows(21, 30, reported=["bus"]),
-        DatedRows(20, 20, reported=["car", "old"]),
-        DatedRows(20, 20, removed=["bus", "car"]),
-    ]
-    undone = [None, DatedRows(19, 30, reported=["car"]), DatedRows(20, 30, reported=["bus"])]
-    assert [doubts.first_safe_tick(it) for it in spared + undone] == [0] * 3 + [301] * 3
-    doubts.note(50, None)
-    assert [doubts.first_safe_tick(it) for it in spared + undone] == [51] * 3 + [301] * 3
 
 
 @pytest.mark.parametrize("removes", [False, True])
@@ -113,8 +94,6 @@ def test_a_dated_feed_goes_on_at_once_through_another_run_and_is_not_undone(
         method, delayed = getattr(old._line.stub, name), []
 
         def interrupted(table, metadata):
-            if not table.key:
-                return method.future(table, metadata=metadata)
             delayed.append((table, metadata))
             raise KeyboardInterrupt
 
@@ -141,7 +120,7 @@ def test_a_call_outlasts_a_change_from_the_slowest_speed_to_the_fastest(make_wor
             now, headers = ours.tick_due(), dict(call.headers)
             assert now < int(headers.get("baton-prolong", headers["baton-last-tick"]))
             time.sleep(0.03)
-        call.is_answered = True
+        call.is_settled = True
 
 
 def test_a_table_that_comes_after_its_last_tick_fails_as_the_documented_loop_expects(

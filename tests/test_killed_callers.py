@@ -7,18 +7,16 @@ import re
 import select
 import signal
 import socket
-import stat
 import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from urllib.error import HTTPError
 
 import baton
 import pytest
 from baton import Metres, Set
-from baton.doubts import DatedRows
-from baton.intents import KEPT, Intents
-from baton.tokens import state_folder
 
 from conftest import BATON, PATIENCE_S, eventually
 
@@ -29,14 +27,15 @@ ours = baton.connect(sys.argv[1], ca_file=sys.argv[2], token=sys.argv[3])
 remove = ours._line.stub.Remove
 
 def announced(table, metadata):
-    if table.key:
-        if sys.argv[4] == "forks" and not os.fork():
-            sys.stdin.read()
-            os._exit(0)
-        print(dict(metadata)["baton-last-tick"], flush=True)
-        signal.sigwait([signal.SIGUSR1])
+    if sys.argv[4] == "forks" and not os.fork():
+        sys.stdin.read()
+        os._exit(0)
+    print(dict(metadata)["baton-last-tick"], flush=True)
+    signal.sigwait([signal.SIGUSR1])
     return remove.future(table, metadata=metadata)
 
+# Or a ping could be the first thing that the link holds.
+baton.calls.PING_AFTER_MIN_S = baton.calls.PING_AFTER_MAX_S = 3600
 ours._line.stub.Remove = types.SimpleNamespace(future=announced)
 signal.signal(signal.SIGINT, signal.default_int_handler)
 try:
@@ -44,6 +43,12 @@ try:
 except KeyboardInterrupt:
     print("given up", flush=True)
     sys.stdin.read()
+"""
+COMMANDER = """
+import sys, baton
+ours = baton.connect(sys.argv[1], ca_file=sys.argv[2], token=sys.argv[3])
+for _ in range(3):
+    ours.route(int(sys.argv[4]), [baton.Metres(50, 50)], speed_mps=1)
 """
 BLOCKING = "import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])"
 
@@ -76,6 +81,23 @@ class Link:
         for far, data in self.held:
             with contextlib.suppress(OSError):
                 far.sendall(data)
+
+
+class SlowLink(Link):
+    """It adds a fifth of a second each way."""
+
+    def serve(self, near):
+        far = self.cleanup.enter_context(socket.create_connection(("127.0.0.1", self.far_port)))
+        due = []
+        with contextlib.suppress(OSError, ValueError):
+            while True:
+                for end in select.select([near, far], [], [], 0.005)[0]:
+                    if not (data := end.recv(1 << 16)):
+                        return
+                    due.append((time.monotonic() + 0.2, far if end is near else near, data))
+                while due and due[0][0] <= time.monotonic():
+                    _, end, data = due.pop(0)
+                    end.sendall(data)
 
 
 def start(world, command, **options):
@@ -112,7 +134,7 @@ def attributes_after(link, connection, truck):
 
 
 @pytest.mark.parametrize("how", ["alone", "forks"])
-def test_a_killed_program_is_fenced_at_its_own_gateway(world, gateway, how):
+def test_a_killed_program_undoes_no_write_through_its_own_gateway(world, gateway, how):
     with baton.connect(gateway.address) as ours:
         truck = ours.spawn("vehicle", Metres(5, 5), key="truck")
         link, _ = kill_a_remover(world, gateway, how)
@@ -121,17 +143,16 @@ def test_a_killed_program_is_fenced_at_its_own_gateway(world, gateway, how):
 
 
 @pytest.mark.parametrize("successor", ["python", "baton send"])
-def test_a_killed_program_is_waited_out_by_any_other_way(make_world, successor):
+def test_a_killed_program_undoes_no_write_by_any_other_way(make_world, successor):
     world = make_world("--grid", "1x1")
     with baton.connect(world.gateway().address) as ours:
         truck = ours.spawn("vehicle", Metres(5, 5), key="truck")
-        link, last_tick = kill_a_remover(world, world.gateway())
+        link, _ = kill_a_remover(world, world.gateway())
         if successor == "python":
             ours.send(Set(truck, "later"))
         else:
             world.run("send", "set", truck, "later", "--timeout", PATIENCE_S)
         assert attributes_after(link, ours, truck) == b"later"
-        assert ours.tick_due() > last_tick
 
 
 @pytest.mark.parametrize("successor", ["same gateway", "other gateway", "baton send"])
@@ -150,18 +171,8 @@ def test_a_call_that_a_living_worker_gave_up_undoes_no_write_of_its_program(make
         assert attributes_after(link, ours, truck) == b"later"
 
 
-def erases_the_truck(issue):
-    return pytest.mark.xfail(strict=True, raises=baton.NotFoundError, reason=f"known issue {issue}")
-
-
 @pytest.mark.parametrize("way", ["same gateway", "other gateway"])
-@pytest.mark.parametrize(
-    "end",
-    [
-        pytest.param("gives up first", marks=erases_the_truck("G1123")),
-        pytest.param("is killed in the call", marks=erases_the_truck("G1800")),
-    ],
-)
+@pytest.mark.parametrize("end", ["gives up first", "is killed in the call"])
 def test_a_killed_program_undoes_no_write_from_another_machine(make_world, tmp_path, end, way):
     world = make_world("--grid", "1x1")
     first = world.gateway()
@@ -180,35 +191,37 @@ def test_a_killed_program_undoes_no_write_from_another_machine(make_world, tmp_p
 
 
 @pytest.mark.parametrize("deed", ["set", "erase"])
-def test_baton_send_keeps_behind_a_dead_program_when_an_outage_sets_the_clock_back(
+def test_baton_send_is_not_undone_by_a_dead_program_when_an_outage_sets_the_clock_back(
     make_world, deed
 ):
     world = make_world("--grid", "1x1", "--outage", 20)
     gateway = world.gateway()
+    road = {"type": "LineString", "coordinates": [[150.101, -33.499], [150.102, -33.499]]}
     with baton.connect(gateway.address) as ours:
         truck = ours.spawn("vehicle", Metres(5, 5))
-        ours.shapes.draw(
-            {"type": "LineString", "coordinates": [[150.101, -33.499], [150.102, -33.499]]},
-            name="zone",
-        )
+        ours.shapes.draw(road, name="zone")
         for server in (2, 3):
             world.servers[server].kill()
-        last_tick = ours.tick_due() + 60
-        (state_folder() / "calls" / f"{ours.world.id}-agency-0" / "dead").write_text(
-            f"{last_tick}\n"
-        )
+        time.sleep(3)
+        with gateway.open("/v1/time", **{"baton-caller": "dead"}) as answer:
+            dead = {"baton-caller": "dead", "baton-since": answer.headers["baton-since"]}
         words = ["set", truck, "later"] if deed == "set" else ["erase", "zone"]
         command = [BATON, "send", *map(str, words), "--json", "--timeout", "120"]
         child = start(world, command, cwd=world.folder, stdout=subprocess.PIPE)
-    eventually(lambda: "interrupted" in world.run("clock", "--json"), "the interruption")
-    for key in sorted((world.folder / "keys").glob("agency-[23].server-0.key")):
-        world.serve(key).line()
-    world.run("clock", "resume")
-    sent = json.loads(child.communicate(timeout=150)[0])
-    assert sent.get("certificate", sent)["tick"] > last_tick
+        eventually(lambda: "interrupted" in world.run("clock", "--json"), "the interruption")
+        for key in sorted((world.folder / "keys").glob("agency-[23].server-0.key")):
+            world.serve(key).line()
+        world.run("clock", "resume")
+        assert json.loads(child.communicate(timeout=150)[0])["applied"]
+        eventually(lambda: gateway.json("/v1/time")["clock"]["phase"] == "running", "the resume")
+        old = ("/v1/command", {"retire": {"id": truck}})
+        with pytest.raises(HTTPError, match=r"409|504"):
+            gateway.open(*(old if deed == "set" else ("/v1/shapes?name=zone", road)), **dead)
+        assert ours.find(truck).attributes == (b"later" if deed == "set" else b"")
+        assert len(ours.shapes.get()["features"]) == (deed == "set")
 
 
-def test_a_killed_baton_send_is_waited_out(make_world):
+def test_a_killed_baton_send_undoes_no_later_write(make_world):
     world = make_world("--grid", "1x1")
     far, links = (world.folder / "world.toml").read_text(), []
     for port in re.findall(r'127\.0\.0\.1:(\d+)"', far):
@@ -230,101 +243,22 @@ def test_a_killed_baton_send_is_waited_out(make_world):
         assert attributes_after(links[0], ours, truck) == b"later"
 
 
-def test_a_record_from_the_far_future_is_named_and_not_waited_for(make_world):
+def test_a_feed_starves_no_commander_on_a_slow_link(make_world):
     world = make_world("--grid", "1x1")
-    with baton.connect(world.gateway().address) as ours:
-        truck = ours.spawn("vehicle", Metres(5, 5))
-        record = state_folder() / "calls" / f"{ours.world.id}-agency-0" / "damaged"
-        record.write_text("400000000\n")
-        send = [BATON, "send", "set", str(truck), "later", "--world", world.folder]
-        refused = subprocess.run(
-            send, capture_output=True, text=True, timeout=PATIENCE_S, check=False
-        )
-        assert (refused.returncode, str(record) in refused.stderr) == (2, True)
-        with pytest.raises(baton.UnavailableError, match="damaged says"):
-            ours.send(Set(truck, "later"))
-        record.unlink()
-        ours.send(Set(truck, "later"))
+    gateway, is_over = world.gateway(), threading.Event()
+    link = SlowLink(world.cleanup, int(gateway.address.split(":")[1]))
+    far = f"127.0.0.1:{link.port}", gateway.certificate, gateway.token("command")
+    with baton.connect(world.gateway().address) as near, ThreadPoolExecutor() as pool:
+        truck = near.spawn("vehicle", Metres(5, 5), key="truck")
 
+        def feed():
+            while not is_over.is_set():
+                near.report(key="truck", x_m=5, y_m=5)
 
-@pytest.fixture
-def state(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
-    return tmp_path / "baton" / "calls" / "world-police"
-
-
-def leave(*last_ticks, rows=None):
-    intents = Intents("world", "police")
-    for last_tick in last_ticks:
-        intents.begin("run", "caller", rows).write(last_tick)
-    intents.disown()
-
-
-def left(now=0):
-    return Intents("world", "police").of_the_dead(now)
-
-
-def test_only_the_open_calls_of_a_dead_program_of_the_same_agency_count(state):
-    living = Intents("world", "police")
-    answered, prolonged = living.begin("run", "a", None), living.begin("run", "b", None)
-    for intent, last_tick in [(answered, 500), (prolonged, 100), (prolonged, 200)]:
-        intent.write(last_tick)
-    answered.erase()
-    assert left() == []
-    assert [stat.S_IMODE(it.stat().st_mode) for it in (state, *state.iterdir())] == [0o700, 0o600]
-    living.disown()
-    assert [(it.run, it.caller, it.doubt.last_tick) for it in left()] == [("run", "b", 200)]
-    assert Intents("world", "fire").of_the_dead(0) == []
-
-
-def test_what_a_living_process_has_given_up_holds_up_only_the_others_of_its_group(
-    state, monkeypatch
-):
-    living = Intents("world", "police")
-    intent = living.begin("run", "a", None)
-    intent.write(500)
-    intent.give_up()
-    assert ([it.caller for it in left()], living.of_the_dead(0)) == (["a"], [])
-    monkeypatch.setattr(os, "getpgrp", lambda: -1)
-    assert left() == []
-
-
-@pytest.mark.parametrize(("removed", "first_spared"), [((), 20), (["bus"], 21)])
-def test_a_dead_feed_holds_up_no_newer_rows(state, removed, first_spared):
-    leave(300, rows=DatedRows(10, 20, removed=removed))
-    [doubt] = [it.doubt for it in left()]
-    later = [
-        None,
-        *(DatedRows(it, 30, reported=["bus"]) for it in (first_spared - 1, first_spared)),
-    ]
-    assert [doubt.could_undo(it) for it in later] == [True, True, False]
-
-
-def test_the_folder_and_its_files_stay_small_and_lose_no_tick_that_is_yet_to_come(state):
-    for last_tick in range(2 * KEPT):
-        leave(last_tick)
-    assert len(left(now=0)) == len(list(state.iterdir())) == 2 * KEPT
-    left(now=1000)
-    assert sorted(it.doubt.last_tick for it in left()) == list(range(KEPT, 2 * KEPT))
-
-    living = Intents("world", "police")
-    for tick in range(10 * KEPT):
-        living.of_the_dead(tick)
-        intent = living.begin("run", "caller", None)
-        intent.write(tick + 5)
-        intent.give_up()
-    assert max(it.stat().st_size for it in state.iterdir()) <= (KEPT + 2) * 256
-
-
-def test_a_damaged_file_is_passed_over(state):
-    leave(7)
-    (state / "damaged").write_bytes(b"\xff\0\0 1\nx y z w\n\n9 x\n")
-    assert 7 in [it.doubt.last_tick for it in left()]
-
-
-def test_a_program_without_a_state_folder_says_so_once_and_goes_on(tmp_path, monkeypatch, caplog):
-    (tmp_path / "file").touch()
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "file"))
-    leave(1, 2)
-    assert left() == []
-    assert ["XDG_STATE_HOME" in it.message for it in caplog.records] == [True]
+        feeds = [pool.submit(feed) for _ in range(2)]
+        try:
+            command = [sys.executable, "-c", COMMANDER, *far, str(truck)]
+            subprocess.run(command, check=True, timeout=PATIENCE_S)
+        finally:
+            is_over.set()
+        assert [it.result() for it in feeds] == [None, None]

@@ -147,7 +147,6 @@ def test_a_person_is_offered_no_orders_for_a_unit_with_a_like_name(world, gatewa
     demand(not comes_to_show(page, button(page, "Stop").count), "it has a button")
 
 
-@known("B3652")
 def test_a_redraw_keeps_a_status_that_is_given_in_its_round_trip(gateway, page):
     def draw(status):
         gateway.json("/v1/shapes", feature("Gully", SHELTER, status=status))
@@ -175,7 +174,8 @@ def test_a_redraw_keeps_a_status_that_is_given_in_its_round_trip(gateway, page):
     eventually(is_sent, "the drawing")
     draw("evacuate")
     let_go(page, held)
-    demand(not within(30, lambda: status() != "evacuate"), status())
+    eventually(lambda: says(page, "Gully is drawn"), "the second drawing")
+    assert status() == "evacuate"
 
 
 @known("B3649")

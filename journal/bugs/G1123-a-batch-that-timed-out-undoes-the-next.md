@@ -1,6 +1,6 @@
 # G1123. A batch or table that has timed out undoes its caller's next command
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester who checked clients' records, in three mixed loads. Format 9 has it too.
 
@@ -33,5 +33,7 @@ No test checks that a single command waits, or that a table takes its turn: only
 
 **Tests.** `reports/given_up.rs` in the client, `calls/tests.rs` in the gateway, `test_a_table_that_has_timed_out_does_not_undo_the_next_command` and `test_a_call_that_was_given_up_is_refused_if_it_comes_after_any_threads_next`.
 
-**Left.** A program that gives a table up, and is killed before its next call, has told no gateway. If a link delays that table and its hang-up, it undoes a write that another machine has had confirmed meanwhile, through the same gateway or another.
-That was called a limit, but [regions can refuse the old write](../order-of-writes.md). The rule is modelled, and not built. `test_a_killed_program_undoes_no_write_from_another_machine` is expected to fail, with `gives up first`.
+**What that left.** A program that gives a table up, and is killed before its next call, has told no gateway. If a link delays that table and its hang-up, it undoes a write that another machine has had confirmed meanwhile, through the same gateway or another.
+That was called a limit.
+
+**Last fix.** [Regions refuse the old write](../order-of-writes.md), and that entry has the costs and the other tests. `test_a_killed_program_undoes_no_write_from_another_machine` failed before, with `gives up first`.

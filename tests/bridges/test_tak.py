@@ -450,7 +450,6 @@ def test_tags_that_are_given_while_the_bridge_adds_its_own_are_kept(make_world, 
     eventually(all_are_checked, "every confirmed tag")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B3151")
 def test_a_tag_is_never_missing_while_the_bridge_adds_its_own(make_world, taky, loop):
     world, phone = make_world("--grid", "1x1"), Phone(taky, loop)
     gateway = world.gateway(agency="agency-1")

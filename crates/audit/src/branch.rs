@@ -55,7 +55,7 @@ impl Region {
             self.crossings.unaccepted().flat_map(|it| take_back(it, replay.now(), tick_hz));
         let entities = replay.live().cloned().chain(taken_back);
         // No command of the parent's is valid in the branch, so none needs to be remembered.
-        let resident = |entity| Resident { entity, dedup_counters: Vec::new() };
+        let resident = Resident::from;
         let mut residents = Vec::from_iter(entities.map(resident));
         residents.sort_unstable_by_key(|resident| resident.entity.id);
         // Their order in a replay depends on where its recording began.

@@ -58,12 +58,7 @@ impl Connection {
     /// A client for [`in_turn`](crate::intents::in_turn), whose answers come with their whole blocks.
     pub fn open_to_send(&self) -> Result<Client> {
         let (usual, copy_life) = (Options::new(ClientId(rand::random())), Some(COPY_LIFE));
-        self.identity.connect(Options {
-            whole_receipts: true,
-            writes_ahead: true,
-            copy_life,
-            ..usual
-        })
+        self.identity.connect(Options { whole_receipts: true, copy_life, ..usual })
     }
 
     /// The agency with this name, which an amendment that the folder lacks may have admitted.
@@ -125,7 +120,7 @@ impl Identity {
 
     pub fn connect(&self, options: Options) -> Result<Client> {
         let (world, key) = self.credentials()?;
-        let client = Client::connect_with(world, &key, options)?;
+        let client = Client::connect_with(world, &key, Options { guards_writes: true, ..options })?;
         client.find_new_keys_with(self.key_finder()?);
         Ok(client)
     }

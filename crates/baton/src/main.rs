@@ -7,7 +7,6 @@ mod connection;
 mod deed;
 mod held_edition;
 mod injects;
-mod intents;
 mod labels;
 mod loads;
 mod lookup;

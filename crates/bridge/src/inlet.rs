@@ -1,7 +1,7 @@
 //! Reports what a bridge hears, once a tick at most, and only while the clock runs.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::HashMap,
     mem,
     ops::Range,
     pin::pin,
@@ -12,7 +12,7 @@ use std::{
 use baton_client::{Client, KeyRow, RowFailure, Time};
 use baton_gateway::{Beat, Gateway, Selection};
 use baton_protocol::{
-    Action, COMMANDS_LIFETIME_TICKS, EntityId, EntityKey, LabelChange, Order, Phase, RegionId, Tick,
+    Action, COMMANDS_LIFETIME_TICKS, EntityId, EntityKey, LabelChange, Order, Phase, Tick,
 };
 use tokio::{
     task::block_in_place,
@@ -267,7 +267,6 @@ impl Inlet {
             let began = Instant::now();
             let Ok(present) = ours.present().await else { continue };
             rest = (RESTS_PER_SEARCH * began.elapsed()).clamp(RETRY, 30 * RETRY);
-            let mut due = BTreeMap::<_, Vec<_>>::new();
             for seen in present.entities.iter().filter(|it| !present.is_behind(it.region, it.tick))
             {
                 let (id, extras) = (seen.entity.id, &seen.entity.extras);
@@ -278,13 +277,11 @@ impl Inlet {
                 if let Some(change) = tracks.relabel(&key, (seen.entity.kind, &extras.label), now) {
                     tokio::spawn(self.clone().relabel(key.clone(), id, change));
                 }
-                if is_tak && let Some(wanted) = tracks.retag(&key, &extras.label.tags) {
-                    let retag = Retag { key, id, read: extras.label.tags.clone(), wanted };
-                    due.entry((seen.region, seen.tick)).or_default().push(retag);
+                if is_tak && let Some((wanted, first_read)) = tracks.retag(&key, &extras.label.tags)
+                {
+                    let retag = Retag { key, id, wanted, read_at: seen.tick, first_read };
+                    tokio::spawn(self.clone().tag(retag));
                 }
-            }
-            for (read_at, retags) in due {
-                tokio::spawn(self.clone().tag(read_at, retags));
             }
         }
     }
@@ -307,15 +304,13 @@ impl Inlet {
         lock(&self.tracks).on_relabelled(&key, answer.is_some());
     }
 
-    async fn tag(self: Arc<Self>, read_at: (RegionId, Tick), retags: Vec<Retag>) {
-        let mut failed = Vec::new();
-        send_tags(&self.client, read_at, retags, self.gateway.timeout(), |key, told| match told {
-            Told::Failed => failed.push(key),
-            told => lock(&self.tracks).on_retagged(&key, told),
-        })
-        .await;
-        sleep(RETRY_REJECTED).await;
-        failed.iter().for_each(|key| lock(&self.tracks).on_retagged(key, Told::Failed));
+    async fn tag(self: Arc<Self>, retag: Retag) {
+        let key = retag.key.clone();
+        let told = send_tags(&self.client, retag).await;
+        if let Told::Failed = told {
+            sleep(RETRY_REJECTED).await;
+        }
+        lock(&self.tracks).on_retagged(&key, told);
     }
 
     async fn report(self: Arc<Self>, rows: Vec<KeyRow>) {

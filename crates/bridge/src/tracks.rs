@@ -464,7 +464,7 @@ impl Tracks {
     }
 
     /// What the tags of this key's entity must become, if they are wrong.
-    pub fn retag(&mut self, key: &EntityKey, present: &Tags) -> Option<Tags> {
+    pub fn retag(&mut self, key: &EntityKey, present: &Tags) -> Option<(Tags, Option<Tick>)> {
         let track = self.all.get_mut(key).filter(|it| it.is_tag_due(self.is_disk_failing))?;
         track.doubt.tell(present, self.is_disk_failing)
     }

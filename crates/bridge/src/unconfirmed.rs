@@ -2,7 +2,7 @@
 //!
 //! A report gives a label only to a new entity, so each later change of the tag takes a command.
 
-use baton_protocol::{Label, LabelError, LabelParts, Tags};
+use baton_protocol::{Label, LabelError, LabelParts, Tags, Tick};
 
 const TAG: &str = "unconfirmed";
 
@@ -14,19 +14,16 @@ pub struct Doubt {
     is_due: bool,
     /// A command is under way. Another waits for it, since its entity's tag is not known until then.
     is_being_told: bool,
-    /// Tags that the last command erased, and the list that it put in their place.
-    owed: Option<(Tags, Tags)>,
+    /// The tick of the first reading that has been overtaken, of those for this change.
+    first_read: Option<Tick>,
 }
 
 /// What became of a command that gave an entity its tags.
 pub enum Told {
     Done,
     Failed,
-    /// It replaced a list that somebody had given since the bridge looked.
-    Erased {
-        erased: Tags,
-        by: Tags,
-    },
+    /// It has had no effect, since the entity may have been written after the reading of this tick.
+    Overtaken(Tick),
 }
 
 impl Doubt {
@@ -62,28 +59,26 @@ impl Doubt {
         }
     }
 
-    /// What an entity's tags must become, if they are wrong. Call [`Self::on_told`] in that case.
-    pub fn tell(&mut self, present: &Tags, is_all_in_doubt: bool) -> Option<Tags> {
+    /// What an entity's tags must become, if they are wrong, and [`Retag::first_read`](crate::tagging::Retag).
+    /// Call [`Self::on_told`] in that case.
+    pub fn tell(&mut self, present: &Tags, is_all_in_doubt: bool) -> Option<(Tags, Option<Tick>)> {
         self.is_due = false;
-        // A list that has been given since then would have replaced the erased one anyway.
-        self.owed.take_if(|(_, written)| written != present);
-        let given = self.owed.as_ref().map_or(present, |(erased, _)| erased);
-        let tags = marked(given, self.is_raised || is_all_in_doubt).unwrap_or_else(|why| {
+        let tags = marked(present, self.is_raised || is_all_in_doubt).unwrap_or_else(|why| {
             tracing::warn!(%why, "no tag can be added");
-            given.clone()
+            present.clone()
         });
         self.is_being_told = tags != *present;
-        self.is_being_told.then_some(tags)
+        self.first_read.take_if(|_| !self.is_being_told);
+        self.is_being_told.then_some((tags, self.first_read))
     }
 
     pub fn on_told(&mut self, told: Told) {
         self.is_being_told = false;
         self.is_due |= !matches!(told, Told::Done);
-        match told {
-            Told::Done => self.owed = None,
-            Told::Failed => {}
-            Told::Erased { erased, by } => self.owed = Some((erased, by)),
-        }
+        self.first_read = match told {
+            Told::Overtaken(read_at) => self.first_read.or(Some(read_at)),
+            Told::Done | Told::Failed => None,
+        };
     }
 }
 

@@ -38,6 +38,8 @@ pub enum Error {
     Recalled(RegionId),
     #[error("only the client itself sends that: give it an `Order::Entity`")]
     NotAnOrder,
+    #[error("only a command or a change of shapes can depend on a reading, and no row or key")]
+    NotForRows,
     #[error("region {region} keeps nothing from before tick {oldest}")]
     Trimmed { region: RegionId, oldest: Tick },
     /// Lists the regions whose ticks or checkpoints were still missing.
@@ -69,6 +71,9 @@ pub enum Error {
     MayBeRunning(Vec<RegionId>),
     #[error("region {0} stalled before it took the command, and a later one has gone ahead")]
     Overtaken(RegionId),
+    /// See [`Caller`](crate::Caller).
+    #[error("another has written it meanwhile, so this has had no effect")]
+    WrittenSince,
     #[error("the clock is unchanged: {0}")]
     Schedule(ScheduleError),
     /// A signature cannot be taken back, so the council may yet carry the change.

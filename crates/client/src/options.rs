@@ -16,6 +16,11 @@ pub struct Options {
     pub client: ClientId,
     /// The number of its first command. It is above 1 only if the id has been used before.
     pub first_number: u64,
+    // A guard costs a command 21 bytes, and an entity that others have written a round trip. It is off in these
+    // options, which are for a load or a gateway, and on in `Client::connect`. See journal/order-of-writes.md.
+    /// Whether the writes that name no caller are [`Caller::Local`](crate::Caller::Local). Otherwise they are bare,
+    /// so one that is on its way when the program dies may undo another program's.
+    pub guards_writes: bool,
     /// The most seconds of exercise time for which a command stays valid.
     pub validity_s: u32,
     /// The most ticks for which it does. At most [`COMMAND_LIFETIME_TICKS_MAX`].
@@ -77,6 +82,7 @@ impl Options {
         Self {
             client,
             first_number: 1,
+            guards_writes: false,
             validity_s: DEFAULT_VALIDITY_SECONDS,
             validity_ticks: DEFAULT_VALIDITY_TICKS,
             copy_life: None,
@@ -92,6 +98,10 @@ impl Options {
             lanes: 0,
             previews_streams: false,
         }
+    }
+
+    pub(crate) fn caller(&self) -> crate::Caller {
+        if self.guards_writes { crate::Caller::Local } else { crate::Caller::Bare }
     }
 
     /// For how many ticks a command stays valid in this world, by whichever limit comes first.

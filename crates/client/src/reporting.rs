@@ -29,10 +29,10 @@ use std::{
     sync::Arc,
 };
 
-use batches::{Batches, Ending, RowId};
+use batches::{Batches, Ending, Parked, RowId};
 use baton_protocol::{
     AgencyId, Bulletin, Checkpoint, CommandId, EntityId, Moment, Notice, Now, Order, Outcome,
-    RegionId, Rejection, RowReply, Schedule, Tick, World,
+    RegionId, Rejection, RowReply, Schedule, Tick, World, WriterId,
 };
 use drafting::{Dates, SentRow};
 use errand::Errand;
@@ -52,8 +52,8 @@ use visits::Visits;
 use wishes::Wish;
 
 use crate::{
-    Error, Failure, Fate, News, Options, Receipt, Ticket, Time,
-    commands::Commander,
+    Caller, Error, Failure, Fate, Heard, News, Options, Receipt, Ticket, Time,
+    commands::{Commander, Guarding},
     fetch::Fetches,
     locate::{Lead, Locator},
     tuning::UNCERTAINTY_MAX,
@@ -217,6 +217,8 @@ impl Reporter {
         for (id, _) in self.flights.iter().filter(|(_, it)| is_given_up(it.dates.certified)) {
             commander.withdraw(*id);
         }
+        let parked = self.batches.unpark();
+        self.take_back(parked);
         let Self { world, tracks, batches, .. } = self;
         for slot in tracks.slots() {
             tracks.change(slot, world, |track| track.give_up(is_given_up, time.tick, batches));
@@ -233,8 +235,23 @@ impl Reporter {
         self.batches.prolong(batch, last);
     }
 
+    pub fn hear(&mut self, batch: Ticket, caller: (WriterId, Heard)) {
+        let parked = self.batches.hear(batch, caller);
+        self.take_back(parked);
+    }
+
+    fn take_back(&mut self, parked: Vec<Parked>) {
+        let Self { world, tracks, batches, .. } = self;
+        for ((agency, key), _, wishes) in parked {
+            let slot = tracks.of_key(agency, key);
+            tracks.change(slot, world, |track| {
+                wishes.into_iter().for_each(|it| track.hear(it, batches))
+            });
+        }
+    }
+
     /// The caller has issued a command to retire this entity.
-    pub fn on_retirement(&mut self, command: CommandId, id: EntityId, now: Tick) {
+    pub fn on_retirement(&mut self, command: (CommandId, Caller), id: EntityId, now: Tick) {
         self.retirements.add(command, id, now);
     }
 
@@ -524,10 +541,11 @@ impl Reporter {
         out: &mut Dispatch,
     ) {
         let order = Order::Bulletin(region, bulletin.into());
-        let id = match out.commander.issue(
+        let id = match out.commander.issue_as(
             (out.now, out.schedule, out.is_running),
-            agency,
+            (agency, None),
             (order, dates.not_before..=dates.last),
+            dates.guard.map(|it| Guarding::Fixed(it).into()),
         ) {
             Ok(issued) => issued.id,
             Err(_) => return self.on_lost(cargo, None, None),

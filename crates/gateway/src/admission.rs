@@ -14,7 +14,7 @@ use tokio::{sync::OwnedSemaphorePermit, time::sleep};
 
 use crate::{
     Gateway, Role,
-    calls::{CALLER_HEADER, LAST_TICK_HEADER, first_tick_in},
+    calls::{CALLER_HEADER, LAST_TICK_HEADER, SINCE_HEADER, first_tick_in},
     error::{Code, Error, Result},
     gateway::Shared,
     guard::refusal,
@@ -39,7 +39,9 @@ pub async fn admit(State(gateway): Shared, request: Request, next: Next) -> Resp
     };
     match admitted {
         Ok(_in_hand) if request.headers().contains_key(CALLER_HEADER) => {
-            with_ticks(&gateway, next.run(request).await)
+            // The moment at which a write is answered would tempt its caller to date the next one by it.
+            let only_reads = request.extensions().get() == Some(&Access::Needs(Role::View));
+            with_ticks(&gateway, next.run(request).await, only_reads)
         }
         Ok(_in_hand) => next.run(request).await,
         Err(error) => refusal(&request, error),
@@ -61,8 +63,12 @@ async fn await_first_tick(gateway: &Gateway, headers: &HeaderMap) -> Result<()> 
     }
 }
 
-fn with_ticks(gateway: &Gateway, mut response: Response) -> Response {
+fn with_ticks(gateway: &Gateway, mut response: Response, gives_moment: bool) -> Response {
     let Ok(client) = gateway.client() else { return response };
+    if gives_moment {
+        let moment = gateway.calls.moments.now(client).parse().expect("a moment is ASCII");
+        response.headers_mut().insert(SINCE_HEADER, moment);
+    }
     if let Some(time) = Some(client.time()).filter(Time::is_confirmed) {
         let last = lease_ends(&client.schedule(), time.unix_us, gateway.world().tick_hz());
         response.headers_mut().insert(TICK_HEADER, time.tick.0.into());
@@ -97,6 +103,7 @@ fn check(gateway: &Gateway, role: Role, request: &Request) -> Result<OwnedSemaph
     }
     if role.require(Role::Command).is_ok() {
         gateway.calls.prolong(request.headers())?;
+        gateway.calls.hear(request.headers())?;
     }
     gateway.requests[role as usize].take_now()
 }

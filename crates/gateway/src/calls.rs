@@ -1,18 +1,23 @@
 //! A call that was given up never undoes a later one.
 //!
+//! Regions see to that for a call that has `baton-since`. It is guarded by what had been certified at that moment,
+//! and each newer moment that its caller shows lets the client ask again for what has been overtaken.
+//!
+//! A call with none is bare, and only this run of the gateway can keep its order:
+//!
 //! 1. A call is *given up* when its caller hangs up, or makes a call with the same id and a higher
 //!    generation.
 //! 2. From then on it starts no write, and each write that it has started takes effect before any later
 //!    write through the same run of a gateway that it could undo, or never.
 //! 3. A write takes effect only from its call's first tick to its last, so a call through any other is
 //!    safe if its first tick follows that last one.
-//!
-//! This module sees to the first rule, and tells the client, which keeps the order. Regions keep the third.
 
 mod maxima;
+mod since;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     mem,
     ops::{Deref, RangeInclusive},
     str::FromStr,
@@ -20,9 +25,11 @@ use std::{
 };
 
 use axum::http::HeaderMap;
-use baton_client::{Client, Terms, Write};
-use baton_protocol::Tick;
+use baton_client::{Caller, Client, Heard, Terms, Write};
+use baton_protocol::{Tick, WriterId};
 use maxima::Maxima;
+use since::Moments;
+pub use since::{SINCE_HEADER, Since};
 
 use crate::{
     error::{Code, Error, Result},
@@ -34,11 +41,16 @@ const GENERATION_HEADER: &str = "baton-generation";
 const FIRST_TICK_HEADER: &str = "baton-first-tick";
 pub const LAST_TICK_HEADER: &str = "baton-last-tick";
 const PROLONG_HEADER: &str = "baton-prolong";
+const WRITER_HEADER: &str = "baton-writer";
+const READ_AT_HEADER: &str = "baton-read-at";
 const CALLER_BYTES_MAX: usize = 64;
 
 /// The calls that name their callers.
 #[derive(Default)]
-pub struct Calls(Mutex<Named>);
+pub struct Calls {
+    named: Mutex<Named>,
+    pub moments: Moments,
+}
 
 #[derive(Default)]
 struct Named {
@@ -58,12 +70,14 @@ pub struct Call {
     pub bearer: Bearer,
     /// As its request gave them.
     asked: Ticks,
+    pub since: Option<Since>,
     /// It is `None` once the call has been given up.
     live: Mutex<Option<Live>>,
 }
 
 struct Live {
     ticks: Ticks,
+    caller: Caller,
     /// Those that have yet to end.
     writes: BTreeSet<Write>,
 }
@@ -102,12 +116,16 @@ impl Calls {
         let first = first_tick_in(headers)?.unwrap_or_default();
         let last = tick_in(headers, LAST_TICK_HEADER)?.unwrap_or(Tick::NEVER);
         let asked = Ticks { first, last };
-        let live = Live { ticks: asked, writes: BTreeSet::new() };
-        let call = Arc::new(Call { client, bearer, asked, live: Mutex::new(Some(live)) });
+        let heard = self.heard_in(headers)?;
+        let remote = heard.map(|(writer, Since { heard, .. })| Caller::Remote { writer, heard });
+        let caller = reader_in(headers)?.or(remote).unwrap_or_default();
+        let (live, since) =
+            (Live { ticks: asked, caller, writes: BTreeSet::new() }, heard.map(|it| it.1));
+        let call = Arc::new(Call { client, bearer, asked, since, live: Mutex::new(Some(live)) });
         let Some((caller, generation)) = caller_in(headers)? else {
             return Ok(OpenCall { call, named: None });
         };
-        let mut named = lock(&self.0);
+        let mut named = lock(&self.named);
         let newest = named.generations.raise(&caller, generation);
         if generation < newest {
             let problem = format!("its caller has given it up, and gone on to generation {newest}");
@@ -122,6 +140,30 @@ impl Calls {
         Ok(OpenCall { call, named: Some((self.clone(), name)) })
     }
 
+    /// Tells the open calls with these headers' id and generation that their caller still waits for them.
+    pub fn hear(&self, headers: &HeaderMap) -> Result<()> {
+        let (Some((writer, since)), Some((caller, generation))) =
+            (self.heard_in(headers)?, caller_in(headers)?)
+        else {
+            return Ok(());
+        };
+        let its = (caller.clone(), generation, 0)..=(caller, generation, u64::MAX);
+        let calls = Vec::from_iter(lock(&self.named).open.range(its).map(|(_, call)| call.clone()));
+        calls.iter().for_each(|call| call.hear(writer, since.heard));
+        Ok(())
+    }
+
+    fn heard_in(&self, headers: &HeaderMap) -> Result<Option<(WriterId, Since)>> {
+        let Some(since) = header::<String>(headers, SINCE_HEADER, "that of an answer")? else {
+            return Ok(None);
+        };
+        let nameless = || Error::invalid(format!("{SINCE_HEADER}: give {CALLER_HEADER} too"));
+        let (caller, generation) = caller_in(headers)?.ok_or_else(nameless)?;
+        let name = headers.get(WRITER_HEADER).map_or(caller.as_bytes(), |it| it.as_bytes());
+        let writer = BuildHasherDefault::<DefaultHasher>::default().hash_one((name, generation));
+        Ok(Some((writer.into(), self.moments.read(&since)?)))
+    }
+
     /// Gives the later last tick that these headers ask for, if they do, to the calls that they mean. Those
     /// have their id and generation. If they name the last tick that is replaced, those have that too, and may
     /// be yet to come. Otherwise they are open, since a call that comes later may have been made later.
@@ -130,7 +172,7 @@ impl Calls {
         let nameless = || Error::invalid(format!("{PROLONG_HEADER}: give {CALLER_HEADER} too"));
         let (caller, generation) = caller_in(headers)?.ok_or_else(nameless)?;
         let replaced = tick_in(headers, LAST_TICK_HEADER)?;
-        let mut named = lock(&self.0);
+        let mut named = lock(&self.named);
         if let Some(replaced) = replaced {
             named.prolonged.raise(&prolonged(&caller, generation, replaced), last.0.into());
         }
@@ -156,17 +198,25 @@ impl Call {
     /// meanwhile, so the client hears of the write before it hears of any from a later call.
     pub fn start<T>(
         &self,
-        start: impl FnOnce(&Client, Ticks) -> Result<(Write, T), baton_client::Error>,
+        start: impl FnOnce(&Client, Ticks, Caller) -> Result<(Write, T), baton_client::Error>,
     ) -> Result<(Write, T)> {
         let mut live = lock(&self.live);
-        let Live { ticks, writes } =
+        let Live { ticks, caller, writes } =
             live.as_mut().ok_or_else(|| Code::Expired.because("its caller has given it up"))?;
-        Ok(start(&self.client, *ticks).inspect(|(write, _)| _ = writes.insert(*write))?)
+        Ok(start(&self.client, *ticks, *caller).inspect(|(write, _)| _ = writes.insert(*write))?)
     }
 
     /// A stream may go on for a week, so it keeps no write that has ended.
     pub fn on_ended(&self, write: Write) {
         lock(&self.live).iter_mut().for_each(|live| _ = live.writes.remove(&write));
+    }
+
+    fn hear(&self, writer: WriterId, heard: Heard) {
+        if let Some(live) = lock(&self.live).as_mut()
+            && live.caller.hear(writer, heard)
+        {
+            self.client.hear(live.writes.iter().copied(), (writer, heard));
+        }
     }
 
     fn prolong(&self, last: Tick) {
@@ -197,13 +247,23 @@ impl Drop for OpenCall {
     fn drop(&mut self) {
         self.call.give_up();
         if let Some((calls, name)) = &self.named {
-            lock(&calls.0).open.remove(name);
+            lock(&calls.named).open.remove(name);
         }
     }
 }
 
 pub fn first_tick_in(headers: &HeaderMap) -> Result<Option<Tick>> {
     tick_in(headers, FIRST_TICK_HEADER)
+}
+
+/// The tick of its reading, and after a comma that of its first, if it has been refused.
+fn reader_in(headers: &HeaderMap) -> Result<Option<Caller>> {
+    let Some(text) = header::<String>(headers, READ_AT_HEADER, "a tick")? else { return Ok(None) };
+    let tick = |it: &str| {
+        it.parse().map(Tick).map_err(|_| Error::invalid(format!("{READ_AT_HEADER}: give a tick")))
+    };
+    let (since, first) = text.split_once(',').map_or((&*text, None), |(a, b)| (a, Some(b)));
+    Ok(Some(Caller::Reader { since: tick(since)?, first_read: first.map(tick).transpose()? }))
 }
 
 fn tick_in(headers: &HeaderMap, name: &str) -> Result<Option<Tick>> {

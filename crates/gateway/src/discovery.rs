@@ -14,7 +14,7 @@ use std::{
 use crate::{Role, Server, private_file};
 
 /// Where the programs of one user leave word for each other.
-pub fn state_folder() -> io::Result<PathBuf> {
+fn state_folder() -> io::Result<PathBuf> {
     let state = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
     let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
     Ok(state.ok_or(io::Error::other("there is no home folder"))?.join("baton"))

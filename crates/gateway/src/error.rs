@@ -43,6 +43,7 @@ pub enum Code {
     Paused,
     Interrupted,
     Expired,
+    Overtaken,
     OutOfRange,
     TooLarge,
     NotJson,
@@ -67,6 +68,7 @@ impl Code {
             Self::Paused => ("paused", Http::CONFLICT, Grpc::FailedPrecondition),
             Self::Interrupted => ("interrupted", Http::CONFLICT, Grpc::FailedPrecondition),
             Self::Expired => ("expired", Http::CONFLICT, Grpc::Aborted),
+            Self::Overtaken => ("overtaken", Http::CONFLICT, Grpc::Aborted),
             Self::OutOfRange => ("out_of_range", Http::BAD_REQUEST, Grpc::OutOfRange),
             Self::TooLarge => ("too_large", Http::PAYLOAD_TOO_LARGE, Grpc::InvalidArgument),
             Self::NotJson => ("not_json", Http::UNSUPPORTED_MEDIA_TYPE, Grpc::InvalidArgument),
@@ -133,7 +135,7 @@ impl From<baton_client::Error> for Error {
                 Code::Invalid
             }
             NoMemory(_) => Code::Exhausted,
-            NotRepeatable | NotRecallable => Code::Invalid,
+            NotRepeatable | NotRecallable | NotForRows => Code::Invalid,
             NotAnAgency | KeyRetired | NoKey(_) => Code::Forbidden,
             Backlog => Code::Exhausted,
             Trimmed { .. } | NotRecorded(_) => Code::OutOfRange,
@@ -145,6 +147,7 @@ impl From<baton_client::Error> for Error {
             NotRunning(_) => Code::Paused,
             Schedule(_) => Code::Impossible,
             Overtaken(_) | Recalled(_) | GivenUp | TooLate { .. } => Code::Expired,
+            WrittenSince => Code::Overtaken,
             ScheduleUnconfirmed { .. } => Code::Unknown,
             NoCouncil { .. } | TooFewSeats { .. } | PauseOverrun { .. } | MayBeRunning(_) => {
                 Code::Unavailable

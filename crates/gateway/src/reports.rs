@@ -11,7 +11,7 @@ use crate::{
         self,
         reports::{ROWS_MAX, Rows, Table},
     },
-    calls::Call,
+    calls::{Call, Since},
     error::{Code, Error, Result},
     work::blocking,
 };
@@ -29,13 +29,13 @@ impl Gateway {
     ) -> Result<api::Tally> {
         // Rows with no tick are from the moment of the call, however long they then wait.
         let dates_rows = table.is_undated() && table.row_count() > 0;
-        let mut terms = self.terms_now(dates_rows).await?;
+        let mut terms = self.terms(dates_rows, call.since).await?;
         // A call is let in before its first tick while the clock seems to stand still. Rows that were dated
         // then would lose to those that the call is waiting out.
         while dates_rows && terms.called.next() < call.first_tick() {
             self.client()?.time().check_running()?;
             tokio::time::sleep(GLANCE).await;
-            terms = self.terms_now(dates_rows).await?;
+            terms = self.terms(dates_rows, None).await?;
         }
         // An empty table is a greeting, which any caller may make.
         if call.bearer.member.is_some() && table.row_count() > 0 {
@@ -59,9 +59,9 @@ impl Gateway {
                     Err(why) => failures.add(place, why),
                 }
             }
-            let (write, reply) = call.start(|client, ticks| {
+            let (write, reply) = call.start(|client, ticks, caller| {
                 client
-                    .report_on(good, ticks.bound(terms))
+                    .report_on(good, ticks.bound(Terms { caller, ..terms }))
                     .map(|(batch, reply)| (Write::Rows(batch), reply))
             })?;
             // The rows keep their memory until they end, even if their caller hangs up.
@@ -85,13 +85,14 @@ impl Gateway {
         Ok(api::Tally { applied, left_out, superseded, failures })
     }
 
-    async fn terms_now(&self, dates_rows: bool) -> Result<Terms> {
+    /// Rows are dated as of `since`, or else now.
+    async fn terms(&self, dates_rows: bool, since: Option<Since>) -> Result<Terms> {
         if self.stopping.is_cancelled() {
             return Err(Error::stopping());
         }
-        let (client, called) = (self.client()?, Instant::now());
+        let (client, called) = (self.client()?, since.map_or_else(Instant::now, |it| it.at));
         if dates_rows {
-            let earliest = client.earliest_date();
+            let earliest = since.map_or_else(|| client.earliest_date(), |it| it.earliest_date);
             client.confirm_fresh_time(self.timeout).await?;
             let terms = client.terms_for_undated(called, self.timeout);
             return Ok(Terms { called: terms.called.max(earliest), ..terms });

@@ -42,7 +42,7 @@ pub enum KeyStep {
     Reserve,
     /// If it cannot create the entity of an id that is reserved, it cancels the reservation.
     Create(Box<Creation>),
-    /// Changes nothing.
+    /// Changes nothing, but counts as a use of the entity.
     Find(EntityId),
     /// Retires an entity that has no report from after `tick`, or cancels a reservation.
     Remove { id: EntityId, tick: Tick },
@@ -99,6 +99,8 @@ pub enum RowReply {
     Rejected(Rejection),
     /// This entity has the key, is live here, and has a report.
     Holds(EntityId),
+    /// As [`Obstacle::Overtaken`](crate::Obstacle::Overtaken). For a `Bind`, the key has been freed since.
+    Overtaken,
 }
 
 /// What a key's home knows of it.

@@ -45,6 +45,7 @@ pub struct Appendix {
     pub keys: KeyRecords,
     pub shapes: Shapes,
     pub uploads: Uploads,
+    pub marks: RegionMarks,
 }
 
 /// The [`Order::Awaiting`] commands that a region keeps, in order of agency, entity and id.
@@ -56,6 +57,7 @@ impl Appendix {
     const KEYS: u8 = 2;
     const SHAPES: u8 = 3;
     const UPLOADS: u8 = 4;
+    const MARKS: u8 = 5;
 }
 
 impl BorshSerialize for Appendix {
@@ -63,7 +65,8 @@ impl BorshSerialize for Appendix {
         write_part(Self::WAITING, &self.waiting, writer)?;
         write_part(Self::KEYS, &self.keys, writer)?;
         write_part(Self::SHAPES, &self.shapes, writer)?;
-        write_part(Self::UPLOADS, &self.uploads, writer)
+        write_part(Self::UPLOADS, &self.uploads, writer)?;
+        write_part(Self::MARKS, &self.marks, writer)
     }
 }
 
@@ -74,7 +77,12 @@ impl BorshDeserialize for Appendix {
         let keys = read_part(Self::KEYS, next, reader)?;
         let shapes = read_part(Self::SHAPES, next, reader)?;
         let uploads = read_part(Self::UPLOADS, next, reader)?;
-        if next.is_some() { Err(left_over()) } else { Ok(Self { waiting, keys, shapes, uploads }) }
+        let marks = read_part(Self::MARKS, next, reader)?;
+        if next.is_some() {
+            Err(left_over())
+        } else {
+            Ok(Self { waiting, keys, shapes, uploads, marks })
+        }
     }
 }
 
@@ -112,9 +120,8 @@ fn left_over() -> io::Error {
 impl Checkpoint {
     /// A region's first state. Its entities take the ids that the region would have given them.
     pub fn genesis(region: RegionId, entities: impl IntoIterator<Item = Entity>) -> Self {
-        let born_here = |(entity, serial)| Resident {
-            entity: Entity { id: EntityId::new(region, serial), ..entity },
-            dedup_counters: Vec::new(),
+        let born_here = |(entity, serial)| {
+            Resident::from(Entity { id: EntityId::new(region, serial), ..entity })
         };
         let residents: Vec<_> = entities.into_iter().zip(0..).map(born_here).collect();
         Self {

@@ -91,12 +91,29 @@ pub enum Order {
     /// For the shapes of this agency, which is the sender or one whose heir that is. It goes to their
     /// [home](World::home_of_shapes), and is answered there once.
     Shapes(AgencyId, Arc<ShapeOrder>),
+    /// A copy or a bulletin that is refused if its caller may not have outlived what it would replace.
+    Guarded(Box<Guarded>),
 }
 
 impl Order {
+    pub fn with_guard(self, guard: Option<Guard>) -> Self {
+        match guard {
+            Some(guard) => Self::Guarded(Guarded { guard, order: self }.into()),
+            None => self,
+        }
+    }
+
+    pub fn guard(&self) -> Option<&Guard> {
+        if let Self::Guarded(it) = self { Some(&it.guard) } else { None }
+    }
+
+    pub fn unguarded(&self) -> &Self {
+        if let Self::Guarded(it) = self { &it.order } else { self }
+    }
+
     /// The entity that it is for, and what is to be done.
     pub fn on_entity(&self) -> Option<(EntityId, &Action)> {
-        match self {
+        match self.unguarded() {
             Self::Entity(id, action)
             | Self::Pinned(id, action)
             | Self::Awaiting { id, action, .. } => Some((*id, action)),
@@ -104,7 +121,8 @@ impl Order {
             | Self::Close { .. }
             | Self::StopWaiting(_)
             | Self::Bulletin(..)
-            | Self::Shapes(..) => None,
+            | Self::Shapes(..)
+            | Self::Guarded(_) => None,
         }
     }
 }
@@ -221,6 +239,8 @@ pub enum Obstacle {
     Missed,
     /// The copy waits in the region for its entity, and will be answered again.
     Awaited,
+    /// Another has written since its [`Guard`]'s ticks, or has the turn.
+    Overtaken,
 }
 
 #[derive(

@@ -255,7 +255,7 @@ pub fn commands_cost(commands: &Hashed<Commands>) -> i64 {
     let count = commands.list.len();
     let (mut steps, mut renewals, mut reports) = (0, 0, 0);
     for command in &commands.list {
-        if let Order::Bulletin(_, bulletin) = &command.order {
+        if let Order::Bulletin(_, bulletin) = command.order.unguarded() {
             steps += bulletin.steps.len();
             renewals +=
                 bulletin.steps.iter().filter(|it| matches!(it, crate::KeyStep::Renew(_))).count();

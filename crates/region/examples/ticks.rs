@@ -26,6 +26,9 @@ static NAMING: LazyLock<[bool; 3]> = LazyLock::new(|| {
     ["named", "labelled", "engines"].map(|word| std::env::args().any(|it| it == word))
 });
 
+/// With the word `guarded`, commands have guards, and so leave marks.
+static ARE_GUARDED: LazyLock<bool> = LazyLock::new(|| std::env::args().any(|it| it == "guarded"));
+
 fn main() {
     let parts: [(&str, fn()); 9] = [
         ("memory", memory),
@@ -127,6 +130,8 @@ impl Bench {
         for (region, inbox) in self.regions.iter().zip(&mut self.inboxes) {
             let (region, tick) = (region.id(), region.tip().tick.next());
             for client in 0..lists {
+                let writer = Some(u64::from(client + 1).into());
+                let guard = Guard { writer, here: tick.minus(1), ..Guard::default() };
                 let command = |n: u32| {
                     let number = (tick.0 * lists + client) * length + n;
                     let serial = spread(number, 0x9e37_79b9) as u32 % among / 4 * 4 + client % 4;
@@ -136,7 +141,8 @@ impl Bench {
                         after: None,
                         valid_from: tick,
                         valid_until: tick.plus(1_200),
-                        order: Order::Pinned(EntityId::new(region, serial), Action::Steer(heading)),
+                        order: Order::Pinned(EntityId::new(region, serial), Action::Steer(heading))
+                            .with_guard(ARE_GUARDED.then_some(guard)),
                     }
                 };
                 let (agency, list) =

@@ -65,6 +65,7 @@ impl Snapshot {
             keys: state.keys.unexpired(tick),
             shapes: state.registry.shapes.clone(),
             uploads: state.registry.unexpired_uploads(tick),
+            marks: state.registry.marks.clone(),
         };
         let (height, pages, id) = (header.height, state.population.share(), OnceLock::new());
         Self(Capture { height, tick, without_residents, pages, appendix, id })
@@ -122,7 +123,9 @@ impl Capture {
         for (_, record, _) in records {
             let dedup_counters: SmallVec<[DedupCounter; 4]> =
                 record.dedup_counters(self.tick).collect();
-            encode_into(&(&record.entity, &dedup_counters[..]), &mut bytes);
+            let marks = record.marks();
+            Resident::write((&record.entity, &dedup_counters, marks.as_ref()), &mut bytes)
+                .expect("a vector takes any bytes");
         }
         encode_into(&self.appendix, &mut bytes);
         bytes

@@ -98,7 +98,7 @@ mod tests {
             departures.begin_tick(&world, Tick(now));
             for id in (0..TABLE_DEPARTURES_MAX as u64 + 9).filter(|_| now <= 2).map(EntityId) {
                 let entity = Entity { id, hops: now, ..still.clone() };
-                let traveller = Resident { entity, dedup_counters: Vec::new() };
+                let traveller = Resident::from(entity);
                 let release = Release { traveller, riders: Vec::new() };
                 Crossing::all_in(&release, to, 0).for_each(|it| departures.add(it, Tick(now)));
             }

@@ -59,7 +59,7 @@ fn invitation(edition: &Edition, agency: Option<AgencyId>) -> bool {
 pub(crate) fn resident(
     world: &World,
     edition: &Edition,
-    Resident { entity, dedup_counters }: &Resident,
+    Resident { entity, dedup_counters, .. }: &Resident,
 ) -> bool {
     entity.agency.index() < edition.agencies().len()
         && invitation(edition, entity.invited)

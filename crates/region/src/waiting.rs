@@ -32,7 +32,9 @@ impl Waiting {
     pub fn restore(edition: &Edition, listed: WaitingCommands) -> Option<Self> {
         let mut waiting = Self::default();
         for (id, command) in listed.0 {
-            let Order::Awaiting { id: entity, .. } = command.order else { return None };
+            let Order::Awaiting { id: entity, .. } = *command.order.unguarded() else {
+                return None;
+            };
             edition.agencies().get(id.agency.index())?;
             waiting.add(entity, id, command).then_some(())?;
         }
@@ -84,7 +86,9 @@ impl Waiting {
     /// commands fall due too, or they would never learn that it is not theirs.
     pub fn on_entry(&mut self, entity: EntityId, way_in: Option<RegionId>) {
         let awaits_it = |it: &Command| {
-            way_in.is_none_or(|way| matches!(it.order, Order::Awaiting { from, .. } if from == way))
+            way_in.is_none_or(
+                |way| matches!(*it.order.unguarded(), Order::Awaiting { from, .. } if from == way),
+            )
         };
         for (&agency, commands) in &mut self.by_agency {
             if commands.range(keys_of(entity)).next().is_some() {
@@ -104,8 +108,7 @@ impl Waiting {
 
     /// Removes those whose wait ends with this tick.
     pub fn take_ended(&mut self, now: Tick) -> Vec<CommandId> {
-        let has_ended =
-            |it: &Command| matches!(it.order, Order::Awaiting { until, .. } if until <= now);
+        let has_ended = |it: &Command| matches!(*it.order.unguarded(), Order::Awaiting { until, .. } if until <= now);
         let mut ended = Vec::new();
         self.by_agency.retain(|&agency, commands| {
             if commands.values().any(|it| has_ended(it)) {

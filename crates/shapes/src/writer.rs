@@ -20,15 +20,11 @@ pub struct Writer {
 
 impl Writer {
     /// The tick, from `first_tick` on, at which all of it took effect, or why the region took none of it.
-    pub fn write(
-        &self,
-        revision: &Revision,
-        first_tick: Tick,
-    ) -> Result<Result<Tick, Rejection>, Failure> {
+    pub fn write(&self, revision: &Revision) -> Result<Result<Tick, Rejection>, Failure> {
         if let Err(why) = self.upload(revision).map_err(Failure::NoEffect)? {
             return Ok(Err(why));
         }
-        let sent = self.client.send_from(revision.order().clone(), first_tick);
+        let sent = self.client.send(revision.order().clone());
         self.outcome(sent.map_err(Failure::NoEffect)?)
     }
 

@@ -51,7 +51,7 @@ _KINDS: dict[type[BatonError], tuple[str | grpc.StatusCode, ...]] = {
     ForbiddenError: ("forbidden", _Status.PERMISSION_DENIED, _Status.UNAUTHENTICATED),
     NotFoundError: ("not_found", "retired", _Status.NOT_FOUND),
     ImpossibleError: (
-        *("impossible", "expired", "exhausted"),
+        *("impossible", "expired", "overtaken", "exhausted"),
         *(_Status.RESOURCE_EXHAUSTED, _Status.FAILED_PRECONDITION, _Status.ABORTED),
     ),
     NotRunningError: ("not_started", "paused", "interrupted"),

@@ -9,8 +9,7 @@ from typing import Any, TypeVar, cast
 
 import grpc
 
-from .calls import Call, Greeting, calls_of
-from .doubts import DatedRows
+from . import calls
 from .errors import Metadata
 from .v1.command_pb2 import Commands
 from .v1.gateway_pb2 import GetTimeRequest
@@ -34,7 +33,6 @@ class Line:
         self._ends: dict[int, tuple[grpc.Channel, GatewayStub]] = {}
         self.auth: Metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self.metadata: Metadata = self.auth
-        self._calls = calls_of("", None)
 
     @property
     def stub(self) -> GatewayStub:
@@ -50,15 +48,12 @@ class Line:
         if own := self._ends.get(os.getpid()):
             own[0].close()
 
-    def keep_to(self, world: str, agency: str | None) -> None:
+    def keep_to(self, world: str) -> None:
         """Has a gateway of any other world refuse `metadata`. A branch's has the same tokens."""
         self.metadata = (*self.auth, (WORLD_HEADER, world))
-        self._calls = calls_of(world, agency)
 
-    def begin_call(
-        self, greet: Greeting | None = None, rows: DatedRows | None = None
-    ) -> AbstractContextManager[Call]:
-        return self._calls.begin(greet or self._greet, greet or self._fence, self._ping, rows)
+    def begin_call(self) -> AbstractContextManager[calls.Call]:
+        return calls.begin(self._greet, self._ping)
 
     def _greet(self, headers: Metadata) -> Metadata:
         return _once_connected(lambda: self._ask_time(headers, None))
@@ -76,15 +71,6 @@ class Line:
             GetTimeRequest(), timeout=timeout_s, metadata=self.metadata + headers
         )
         return cast(Metadata, tuple(call.initial_metadata() or ()))
-
-    def _fence(self, headers: Metadata) -> Metadata:
-        """Sends no commands, and returns the headers of the answer."""
-        call = self.send_many([], headers)
-        try:
-            list(call)
-            return tuple(call.initial_metadata() or ())
-        finally:
-            call.cancel()
 
     def send_many(self, batches: Sequence[Commands], headers: Metadata) -> Any:
         """Begins a call of `SendMany`. If this raises gRPC's error, no command has been sent."""

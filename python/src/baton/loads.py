@@ -52,7 +52,7 @@ def _send_upload(
         try:
             replies = line.send_many(batches, call.headers)
         except grpc.RpcError:
-            call.is_answered = True
+            call.is_settled = True
             raise
         # Or after a Ctrl-C, gRPC's own thread would go on sending the rest.
         ending.callback(replies.cancel)
@@ -62,9 +62,10 @@ def _send_upload(
                 on_answers(len(reply.answers))
         except grpc.RpcError as error:
             why = cause_of(error)
-        call.is_answered = len(answers) == _count(batches)
-        call.has_unknown = any(isinstance(each, OutcomeUnknownError) for each in answers)
-    return answers, None if call.is_answered else why
+        is_answered = len(answers) == _count(batches)
+        has_unknown = any(isinstance(each, OutcomeUnknownError) for each in answers)
+        call.is_settled = is_answered and not has_unknown
+    return answers, None if is_answered else why
 
 
 def _count(batches: list[Commands]) -> int:

@@ -8,12 +8,10 @@ import grpc
 import numpy as np
 from numpy.typing import NDArray
 
-from .doubts import DatedRows
 from .entities import encode_kind
 from .errors import (
     BatonError,
     InvalidError,
-    Metadata,
     OutcomeUnknownError,
     UnavailableError,
     cause_of,
@@ -68,17 +66,9 @@ def send(line: Line, method: Any, blank: Callable[[], Message], given: Mapping[s
             )
     # Encoded first, so that nothing is sent if a cell is bad.
     parts = list(_parts(columns, blank))
-
-    def greet(headers: Metadata) -> Metadata:
-        # An empty table goes first, so a gateway that was never reached is not taken for dead.
-        with plainly(line.address):
-            greeting = method.future(blank(), metadata=line.metadata + headers)
-            greeting.result()
-        return tuple(greeting.initial_metadata() or ())
-
     # Parts race, and a key's first row makes its entity.
     is_ordered = any(len(columns.get(name, ())) > 1 for name in OF_A_NEW_ENTITY)
-    with line.begin_call(greet, _dated(columns, isinstance(blank(), wire.Removals))) as call:
+    with plainly(line.address), line.begin_call() as call:
 
         def send_part(part: Message) -> Any:
             return method.future(part, metadata=line.metadata + call.headers)
@@ -86,19 +76,11 @@ def send(line: Line, method: Any, blank: Callable[[], Message], given: Mapping[s
         try:
             tally = _send_parts(send_part, parts, keys, is_ordered, line.address)
         except BatonError as error:
-            call.is_answered = not isinstance(error, OutcomeUnknownError)
+            call.is_settled = not isinstance(error, OutcomeUnknownError)
             raise
-        call.has_unknown = any(isinstance(it.error, OutcomeUnknownError) for it in tally.failures)
-        call.is_answered = True
+        errors = (it.error for it in tally.failures)
+        call.is_settled = not any(isinstance(it, OutcomeUnknownError) for it in errors)
     return tally
-
-
-def _dated(columns: Mapping[str, Any], are_removals: bool) -> DatedRows | None:
-    if not (ticks := columns.get("tick")):
-        return None
-    if are_removals:
-        return DatedRows(min(ticks), max(ticks), removed=columns["key"])
-    return DatedRows(min(ticks), max(ticks), reported=columns["key"])
 
 
 def _send_parts(

@@ -92,13 +92,13 @@ class Shapes:
                 answer = send(request, metadata=line.metadata + call.headers)
             except grpc.RpcError as error:
                 if is_gateways_word(error):
-                    call.is_answered = said_with(error, "baton-code") != "unknown"
+                    call.is_settled = said_with(error, "baton-code") != "unknown"
                     raise
                 raise OutcomeUnknownError(
                     f"the gateway at {line.address} gave no answer, "
                     f"so the shapes may have changed: {cause_of(error)}"
                 ) from None
-            call.is_answered = True
+            call.is_settled = True
         return Revision(answer.tick, tuple(answer.names))
 
 

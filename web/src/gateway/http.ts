@@ -75,13 +75,13 @@ export function getShared<T>(path: string): Promise<T> {
   return getJson(path, { headers: { ...meant, "cache-control": "max-age=1" } });
 }
 
-export function post(path: string, body: object = {}): Promise<Response> {
-  const headers = { ...meant, "content-type": "application/json" };
-  return request(path, { method: "POST", headers, body: JSON.stringify(body) });
+export function send(method: string, path: string, more: Record<string, string>, body?: object) {
+  const headers = { ...meant, ...more, ...(body && { "content-type": "application/json" }) };
+  return request(path, { method, headers, body: body ? JSON.stringify(body) : null });
 }
 
-export function erase(path: string): Promise<Response> {
-  return request(path, { method: "DELETE", headers: meant });
+export function post(path: string, body: object = {}): Promise<Response> {
+  return send("POST", path, {}, body);
 }
 
 export interface Poll<T> {

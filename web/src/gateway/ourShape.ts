@@ -21,7 +21,7 @@ function exactly(_: string, value: unknown, context?: { source?: string }): unkn
   return typeof value === "number" && context?.source && rawJSON ? rawJSON(context.source) : value;
 }
 
-/** Its class is blank if it has none. It fails unless the gateway knows how the shape is now. */
+/** As of `tick`. Its class is blank if it has none. It fails unless the gateway knows how the shape is now. */
 export async function ourShape({ agency }: World, name: string) {
   const query = new URLSearchParams({ shape_agency: agency ?? "", known: `${ALL_KNOWN}` });
   const unread = (why: string) =>
@@ -32,8 +32,12 @@ export async function ourShape({ agency }: World, name: string) {
   const { features, stale }: ShapeFeatures = JSON.parse(text, exactly);
   if (stale.length > 0) throw unread("the region that keeps them is behind.");
   const old = features.find((it) => folded(it.properties.baton_name) === folded(name));
-  if (!old) return null;
+  const { tick }: { tick: number } = JSON.parse(text);
+  if (!old) return { tick, old: null };
   // The gateway drops the other properties that it has added.
   const { properties } = old;
-  return { name: properties.baton_name, class: properties.baton_class ?? "", properties };
+  return {
+    tick,
+    old: { name: properties.baton_name, class: properties.baton_class ?? "", properties },
+  };
 }

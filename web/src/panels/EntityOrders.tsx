@@ -1,8 +1,8 @@
 /** Sending an entity somewhere, and stopping it. */
 
 import { useState } from "preact/hooks";
-import { post } from "../gateway/http";
 import type { Entity, Kind } from "../gateway/types";
+import { write } from "../gateway/writes";
 import type { Pair } from "../model/geometry";
 import type { Picture } from "../model/picture";
 import { nameOf, position } from "../model/words";
@@ -19,7 +19,7 @@ export function EntityOrders({ picture, entity }: { picture: Picture; entity: En
   const [isPicking, setPicking] = useState(false);
   const drive = async (speed_mps: number, plan: object, done: string) => {
     setPicking(false);
-    await give(post("v1/command", { drive: { id: entity.id, speed_mps, plan } }), done);
+    await give(write("POST", "v1/command", { drive: { id: entity.id, speed_mps, plan } }), done);
     picture.selection.refresh();
   };
   const send = ([x_m, y_m]: Pair) => {

@@ -1,8 +1,8 @@
 /** Lending an entity to another agency, borrowing one, and ending either. */
 
 import { useState } from "preact/hooks";
-import { post } from "../gateway/http";
 import type { Found } from "../gateway/types";
+import { write } from "../gateway/writes";
 import type { Picture } from "../model/picture";
 import { type LoanStep, loanSteps } from "../model/rights";
 import { useOrders } from "./orders";
@@ -24,7 +24,7 @@ export function LoanOrders({ picture, found }: { picture: Picture; found: Found 
   const take = async (step: LoanStep) => {
     const [, command, done] = STEPS[step];
     const terms = { id: found.entity.id, ...(step === "offer" && { agency: borrower }) };
-    await give(post("v1/command", { [command]: terms }), done);
+    await give(write("POST", "v1/command", { [command]: terms }), done);
     picture.selection.refresh();
   };
   if (steps.length === 0 && !report) return null;

@@ -1,8 +1,8 @@
 /** The region whose tag was pressed: how it is, and for its steward, what it is closed to. */
 
 import { useState } from "preact/hooks";
-import { post } from "../gateway/http";
 import { KINDS, type Kind, type RegionStatus } from "../gateway/types";
+import { write } from "../gateway/writes";
 import { CONDITION_WORDS } from "../model/condition";
 import type { Picture } from "../model/picture";
 import { closure, count, KIND_PLURALS } from "../model/words";
@@ -51,7 +51,7 @@ function Closing({ region, closed }: RegionStatus) {
     choose(KINDS.filter((other) => chosen.includes(other) !== (other === kind)));
   const order = (kinds: Kind[]) =>
     give(
-      post("v1/command", { close: { region, kinds } }),
+      write("POST", "v1/command", { close: { region, kinds } }),
       `Region ${region} is ${closure(kinds)}.`,
     );
   return (

@@ -1,6 +1,6 @@
 /** The shape that was chosen: whose it is, what it says, and for its own agency, erasing it. */
 
-import { erase } from "../gateway/http";
+import { write } from "../gateway/writes";
 import type { Picture } from "../model/picture";
 import type { Shape } from "../model/shapes";
 import { exerciseTime } from "../model/words";
@@ -38,7 +38,7 @@ function Chosen({ picture, takesOrders, shape }: Props & { shape: Shape }) {
   };
   const askToErase = () =>
     confirm(`Erase “${name}” for every agency?`) &&
-    give(erase(`v1/shapes?${new URLSearchParams({ name })}`), "Erased.");
+    give(write("DELETE", `v1/shapes?${new URLSearchParams({ name })}`), "Erased.");
   return (
     <Card class="shape" {...{ heading, close }}>
       <dl>

@@ -1,8 +1,9 @@
 /** Drawing a zone, corner by corner. */
 
 import { useState } from "preact/hooks";
-import { post, Refusal } from "../gateway/http";
+import { Refusal } from "../gateway/http";
 import { ourShape } from "../gateway/ourShape";
+import { type Rewrite, rewrite } from "../gateway/writes";
 import { type Pair, wrapped } from "../model/geometry";
 import type { Picture } from "../model/picture";
 import { Picking, useOrders } from "./orders";
@@ -31,22 +32,21 @@ export function ZoneDrawing({ picture }: { picture: Picture }) {
     event.preventDefault();
     const ring = [...corners, corners[0]].map(([lon, lat]) => [wrapped(lon), lat]);
     const geometry = { type: "Polygon", coordinates: [ring] };
-    const draw = async () => {
-      let old = await ourShape(picture.world, name);
-      if (old) {
+    let isConfirmed = false;
+    const draw = async (): Promise<Rewrite> => {
+      const { tick, old } = await ourShape(picture.world, name);
+      if (old && !isConfirmed) {
         const question = `This gives “${old.name}” a new outline. It keeps its class and properties.`;
         if (!confirm(question)) throw new Refusal("cancelled", `${old.name} is left as it was.`);
         // It may have been changed while the question stood.
-        old = await ourShape(picture.world, name);
+        isConfirmed = true;
+        return draw();
       }
       const { properties, ...naming } = old ?? { name, class: "zone", properties: {} };
-      return post(`v1/shapes?${new URLSearchParams(naming)}`, {
-        type: "Feature",
-        properties,
-        geometry,
-      });
+      const body = { type: "Feature", properties, geometry };
+      return { path: `v1/shapes?${new URLSearchParams(naming)}`, body, tick };
     };
-    if (await give(draw(), `${name} is drawn.`)) {
+    if (await give(rewrite(draw), `${name} is drawn.`)) {
       setCorners(null);
       setTyped("");
     }

@@ -11,8 +11,8 @@ use baton_protocol::*;
 use super::{Events, Replay};
 use crate::{Breach, crossings::Records};
 
-/// The most that an entity's dedup counters add to a release.
-pub(super) const DEDUP_COUNTERS_BYTES_MAX: usize = 64 * 20;
+/// The most that an entity's dedup counters and marks add to a release.
+pub(super) const UNSEEN_BYTES_MAX: usize = 64 * 20 + Marks::BYTES_MAX;
 
 #[derive(Clone, Copy)]
 struct Bucket {

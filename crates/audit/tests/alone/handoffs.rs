@@ -365,7 +365,7 @@ fn a_branch_keeps_an_entity_that_is_set_aside() {
     let dir = story.record(&story.entries());
     let mut timeline = Timeline::open(story.fixture.world.clone(), dir.path()).unwrap();
     let west = timeline.branch_at(Tick(13)).unwrap().genesis.remove(WEST.index());
-    assert_eq!(west.set_aside, [Resident { entity, dedup_counters: Vec::new() }]);
+    assert_eq!(west.set_aside, [Resident::from(entity)]);
 }
 
 #[test]

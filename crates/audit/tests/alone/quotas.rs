@@ -99,8 +99,7 @@ fn an_agency_saves_no_more_than_its_burst_and_keeps_what_it_had_above_that() {
 
 #[test]
 fn a_release_costs_its_bytes_and_may_cost_those_of_dedup_counters_that_events_do_not_show() {
-    let [traveller, aboard] =
-        [truck(), rider()].map(|entity| Resident { entity, dedup_counters: vec![] });
+    let [traveller, aboard] = [truck(), rider()].map(Resident::from);
     let bytes = encoded_len(&Release { traveller, riders: vec![aboard] });
     let [least, most] = [bytes, bytes + 2 * 64 * 20].map(|bytes| release_cost(2, bytes) as u32);
     let next = Entity { id: EntityId(2), ..truck() };

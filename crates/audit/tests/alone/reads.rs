@@ -11,8 +11,7 @@ fn campfire() -> Story {
 
 /// The west's true state at tick 10 of [`handoff`]: its truck is frozen, and accepted next door.
 pub fn frozen_state(story: &Story) -> Checkpoint {
-    let [traveller, rider] =
-        [truck(), rider()].map(|entity| Resident { entity, dedup_counters: vec![] });
+    let [traveller, rider] = [truck(), rider()].map(Resident::from);
     let releases = vec![Release { traveller, riders: vec![rider] }];
     let outbox = vec![Hashed::new(Batch { tick: Tick(5), releases, ..Batch::default() })];
     let borders = vec![BorderState { neighbour: EAST, outbox, ..BorderState::default() }];
@@ -141,10 +140,7 @@ fn each_part_of_a_checkpoint_is_held_against_the_replay() {
             |it| in_batch(it, |batch| batch.releases[0].riders.clear()),
             "lacks an entity, among its frozen",
         ),
-        (
-            |it| it.residents.push(Resident { entity: rider(), dedup_counters: vec![] }),
-            "does not belong there",
-        ),
+        (|it| it.residents.push(Resident::from(rider())), "does not belong there"),
         (
             |it| it.borders.push(BorderState { neighbour: FAR, ..it.borders[0].clone() }),
             "the wrong neighbours",
@@ -177,10 +173,7 @@ fn the_first_tick_has_each_entity_once_and_only_ids_that_were_issued() {
     };
     let east_with = |id| {
         let entity = Entity { id, ..standing(Kind::Fire, 100_010, 10) };
-        Checkpoint {
-            residents: vec![Resident { entity, dedup_counters: vec![] }],
-            ..story.state(EAST, 10)
-        }
+        Checkpoint { residents: vec![Resident::from(entity)], ..story.state(EAST, 10) }
     };
     start(
         EAST,
@@ -216,10 +209,7 @@ fn a_handoff_that_is_half_done_when_a_recording_begins_is_still_checked() {
         let outbox = vec![Hashed::new(batch)];
         let borders =
             vec![BorderState { neighbour: WEST, judged: 1, outbox, ..Default::default() }];
-        let residents = party
-            .iter()
-            .map(|it| Resident { entity: hopped(it), dedup_counters: vec![] })
-            .collect();
+        let residents = party.iter().map(|it| Resident::from(hopped(it))).collect();
         from(&story, &Checkpoint { borders, residents, ..story.state(EAST, 10) })
     };
     assert_eq!(

@@ -305,6 +305,7 @@ impl List<'_> {
             Order::Pinned(..)
             | Order::Awaiting { .. }
             | Order::StopWaiting(_)
+            | Order::Guarded(_)
             | Order::Bulletin(..) => false,
             Order::Shapes(..) => true,
             Order::Close { region, .. } => {

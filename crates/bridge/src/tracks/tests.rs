@@ -576,7 +576,10 @@ fn a_remembered_marker_stays_unconfirmed_until_it_is_stale_though_no_server_repe
         next.finish_adopting();
         next.recall(100_000_000, Duration::ZERO, |_| Some(Tick(0)));
         if has_entity {
-            assert_eq!(next.retag(&key(), &Tags::NONE), "unconfirmed".parse().ok());
+            assert_eq!(
+                next.retag(&key(), &Tags::NONE),
+                Some(("unconfirmed".parse().unwrap(), None))
+            );
         } else {
             assert_eq!(tags(&mut next, 0), "unconfirmed");
         }
@@ -655,19 +658,19 @@ fn an_entitys_tag_follows_the_doubt_by_one_command_at_a_time_and_other_tags_stay
     tracks.doubt_all();
     assert!(!is_taken(&mut tracks, Act::Mark, (100, 110, LIVE)));
     for has_succeeded in [false, true] {
-        assert_eq!(tracks.retag(&key(), &plain), Some(tagged.clone()));
+        assert_eq!(tracks.retag(&key(), &plain), Some((tagged.clone(), None)));
         if has_succeeded {
             assert!(is_taken(&mut tracks, Act::Mark, (120, 120, LIVE)));
         }
         assert!(tracks.labels_due(true).is_empty());
         tracks.on_retagged(&key(), if has_succeeded { Told::Done } else { Told::Failed });
     }
-    assert_eq!(tracks.retag(&key(), &tagged), Some(plain.clone()));
+    assert_eq!(tracks.retag(&key(), &tagged), Some((plain.clone(), None)));
     tracks.on_retagged(&key(), Told::Done);
     assert!(tracks.labels_due(true).is_empty());
     // An earlier bridge's command has come late.
     tracks.check_tags_again();
-    assert_eq!(tracks.retag(&key(), &tagged), Some(plain));
+    assert_eq!(tracks.retag(&key(), &tagged), Some((plain, None)));
 }
 
 #[test]
@@ -817,20 +820,19 @@ fn a_branch_is_given_a_marker_and_its_name_only_if_it_parted_before_they_came() 
 }
 
 #[test]
-fn erased_tags_are_given_back_unless_somebody_has_given_others_since() {
+fn tags_that_are_overtaken_are_made_anew_from_the_next_reading_and_keep_their_place() {
     let list = |text: &str| text.parse::<Tags>().unwrap();
-    for (present, due) in [("unconfirmed", "checked,unconfirmed"), ("out", "out,unconfirmed")] {
-        let mut tracks = tracks();
-        tracks.adopt(key(), 300 * SECOND, None);
-        let by = tracks.retag(&key(), &Tags::NONE).unwrap();
-        tracks.on_retagged(&key(), Told::Erased { erased: list("checked"), by });
-        for told in [Told::Failed, Told::Done] {
-            assert_eq!(tracks.retag(&key(), &list(present)), Some(list(due)));
-            tracks.on_retagged(&key(), told);
-        }
-        tracks.check_tags_again();
-        assert_eq!(tracks.retag(&key(), &list("unconfirmed")), None);
+    let mut tracks = tracks();
+    tracks.adopt(key(), 300 * SECOND, None);
+    assert_eq!(tracks.retag(&key(), &Tags::NONE), Some((list("unconfirmed"), None)));
+    for (read_at, given) in [(7, "checked"), (9, "out")] {
+        tracks.on_retagged(&key(), Told::Overtaken(Tick(read_at)));
+        let due = list(&format!("{given},unconfirmed"));
+        assert_eq!(tracks.retag(&key(), &list(given)), Some((due, Some(Tick(7)))));
     }
+    tracks.on_retagged(&key(), Told::Done);
+    tracks.check_tags_again();
+    assert_eq!(tracks.retag(&key(), &Tags::NONE), Some((list("unconfirmed"), None)));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::{
     queue::{Dates, Queue, Route, Unread, named_region},
     watch::{Present, RegionWatches},
 };
-use crate::{Error, tuning::OVERDUE_TICKS};
+use crate::{Error, guards::Knowledge, tuning::OVERDUE_TICKS};
 
 pub(super) struct Errand {
     pub queue: Queue,
@@ -99,6 +99,7 @@ impl Errand {
             || !self.behind.is_empty()
             || self.given_up.is_some()
             || self.queue.put_off_in_vain(present.due.next()).is_some()
+            || self.queue.unheard(present.steady).is_some()
             || self.must_give_way(present, watches)
     }
 
@@ -156,7 +157,7 @@ impl Errand {
         (region, dates): (RegionId, Dates),
         load: &mut Load,
         send: u64,
-        watches: &RegionWatches,
+        (watches, knowledge): (&RegionWatches, &Knowledge),
     ) {
         if self.waits_in_vain(watches) {
             self.pursuit.has_given_up = true;
@@ -167,7 +168,8 @@ impl Errand {
         {
             let may_go =
                 route.region == region && self.queue.command(number).valid_from <= dates.list;
-            if !may_go || !self.queue.send_next(route, dates, |copy| load.offer(copy)) {
+            if !may_go || !self.queue.send_next(route, (dates, knowledge), |copy| load.offer(copy))
+            {
                 return;
             }
         }

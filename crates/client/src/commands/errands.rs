@@ -1,10 +1,10 @@
 //! All the unanswered commands, and what blocks, searches and time do to them.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::collections::BTreeSet;
 
 use baton_protocol::{
-    AgencyId, ClientId, Command, CommandId, Commands, EntityId, Hashed, Now, Obstacle, Outcome,
-    RegionId, Rejection, Tick, World,
+    AgencyId, ClientId, Command, CommandId, Commands, EntityId, Hashed, Moment, Now, Obstacle,
+    Outcome, RegionId, Rejection, Tick, World, WriterId,
 };
 use rustc_hash::FxHashMap;
 
@@ -16,13 +16,14 @@ use super::{
     places::{Basis, Place, Places},
     precedence::{Deed, Precedence},
     pursuit::Pursuit,
-    queue::{Queue, Unread, named_region},
+    queue::{Entrant, Queue, Unread, named_region},
     table::Table,
     watch::{Present, RegionWatches},
 };
 use crate::{
-    Answer, Error, Issued, News, Receipt,
+    Answer, Error, Heard, Issued, News, Receipt,
     feed::Feeds,
+    guards::Knowledge,
     locate::{Lead, Locator, Reach, Seeker},
     present::RollCall,
     servers::Servers,
@@ -37,6 +38,7 @@ pub(super) struct Errands {
     precedence: Precedence,
     agenda: Agenda,
     pub watches: RegionWatches,
+    pub knowledge: Knowledge,
     /// What has become of commands, for the caller.
     pub news: Vec<News>,
 }
@@ -45,7 +47,8 @@ impl Errands {
     pub fn new(world: &World, client: ClientId, places_max: usize) -> Self {
         let (errands, queued, precedence, agenda, news) = Default::default();
         let (places, watches) = (Places::new(places_max), RegionWatches::new(world));
-        Self { client, errands, queued, places, precedence, agenda, watches, news }
+        let knowledge = Knowledge::new(world, client);
+        Self { client, errands, queued, places, precedence, agenda, watches, knowledge, news }
     }
 
     pub fn len(&self) -> usize {
@@ -83,6 +86,14 @@ impl Errands {
         }
     }
 
+    pub fn hear(&mut self, id: CommandId, caller: (WriterId, Heard)) {
+        let Some(&key) = self.queued.get(&id) else { return };
+        let errand = self.errands.get_mut(&key).expect("a command has its queue");
+        if errand.queue.hear(id.number, caller) {
+            self.agenda.stir(key, &mut errand.entry);
+        }
+    }
+
     pub fn place_of(&self, target: Target, world: &World) -> Place {
         match target {
             Target::Entity(id) => {
@@ -96,7 +107,7 @@ impl Errands {
     pub fn add(
         &mut self,
         key: Key,
-        (command, allowed): (Command, RangeInclusive<Tick>),
+        (command, allowed, guarding): Entrant,
         place: Place,
         present: Present,
     ) {
@@ -115,7 +126,7 @@ impl Errands {
             Errand::new(Queue::new(key.apart.is_some()), pursuit)
         });
         errand.queue.must_outlast = errand.queue.must_outlast.max(passed);
-        errand.queue.push(command, allowed);
+        errand.queue.push((command, allowed, guarding));
         errand.behind.extend(ahead);
         self.agenda.stir(key, &mut errand.entry);
         self.remember(key.target, place);
@@ -148,10 +159,11 @@ impl Errands {
 
     /// Says whether that is news.
     pub fn abandon(&mut self, id: CommandId) -> bool {
+        let departed = self.knowledge.departed(crate::Caller::Local);
         let Some(queue) = self.queue_of(id) else { return false };
         // We know nothing of an earlier session's copies, so no write could wait for them.
         let deed = Deed::of(&queue.command(id.number).order).filter(|_| !queue.is_repeat());
-        let is_news = queue.abandon(id.number);
+        let is_news = queue.abandon(id.number, departed);
         deed.filter(|_| is_news).into_iter().for_each(|deed| self.put_ahead(deed, id));
         is_news
     }
@@ -259,10 +271,18 @@ impl Errands {
         place.into_iter().for_each(|place| self.remember(Target::Entity(id), place));
     }
 
-    pub fn on_answer(&mut self, id: CommandId, outcome: Outcome, tick: Tick, block: &Receipt) {
+    pub fn on_answer(
+        &mut self,
+        id: CommandId,
+        outcome: Outcome,
+        (tick, now): (Tick, Moment),
+        block: &Receipt,
+    ) {
         let (region, send) = (block.region(), self.agenda.send);
         let Some(&key) = self.queued.get(&id) else { return };
-        let Errand { queue, pursuit, .. } = self.stir(key).expect("a command has its queue");
+        let errand = self.errands.get_mut(&key).expect("a command has its queue");
+        self.agenda.stir(key, &mut errand.entry);
+        let Errand { queue, pursuit, .. } = errand;
         let is_outlived = outcome == Outcome::Rejected(Rejection::Expired)
             && queue.has_outlived_copy(id.number, tick);
         let result = match if is_outlived { Outcome::TryAgain(Obstacle::Busy) } else { outcome } {
@@ -276,6 +296,15 @@ impl Errands {
             {
                 queue.on_answer(id.number, region, true);
                 return self.withdraw(id, News::Unsent(id, Error::Recalled(region)));
+            }
+            Outcome::TryAgain(Obstacle::Overtaken) => {
+                if let Some((copy, route, _)) = queue.on_answer(id.number, region, false) {
+                    queue.on_overtaken(id.number, (tick, now), &self.knowledge);
+                    if named_region(queue.command(id.number)).is_none() {
+                        pursuit.on_caught((route, copy.pin), tick);
+                    }
+                }
+                return;
             }
             Outcome::TryAgain(why) => {
                 let is_named = queue.head().is_some_and(|it| named_region(it).is_some());
@@ -419,6 +448,10 @@ impl Errands {
             let id = self.id_of(key, number);
             self.withdraw(id, News::Unsent(id, Error::Overtaken(region)));
         }
+        for number in self.errands[&key].queue.unheard(present.steady).unwrap_or_default() {
+            let id = self.id_of(key, number);
+            self.withdraw(id, News::Unsent(id, Error::WrittenSince));
+        }
         let any = self.id_of(key, 0);
         let errand = self.errands.get_mut(&key).expect("it was there");
         errand.overtaken.retain(|&number| self.queued.contains_key(&CommandId { number, ..any }));
@@ -489,7 +522,12 @@ impl Errands {
                 if load.is_full() || (is_early && key.apart.is_none()) {
                     break;
                 }
-                errand.fill((region, dates), &mut load, self.agenda.send, &self.watches);
+                errand.fill(
+                    (region, dates),
+                    &mut load,
+                    self.agenda.send,
+                    (&self.watches, &self.knowledge),
+                );
                 served.push(key);
             }
             served.into_iter().for_each(|key| _ = self.stir(key));

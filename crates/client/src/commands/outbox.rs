@@ -67,7 +67,10 @@ impl Outbox {
         self.lists.iter().filter(|_| self.is_held).flat_map(|list| {
             let (region, last_tick) = (list.region, list.last_tick());
             let copies = list.list.iter().filter(|it| !matches!(it.order, Order::StopWaiting(_)));
-            copies.map(move |copy| Unwritten { region, last_tick, copy: copy.clone() })
+            copies.map(move |copy| {
+                let copy = Command { order: copy.order.unguarded().clone(), ..*copy };
+                Unwritten { region, last_tick, copy }
+            })
         })
     }
 

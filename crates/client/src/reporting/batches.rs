@@ -5,13 +5,14 @@ use std::{
     time::Duration,
 };
 
-use baton_protocol::{Moment, Tick};
+use baton_protocol::{AgencyId, EntityKey, Moment, Tick, WriterId};
 
 use super::{
     statement::{KeyHolder, RowFailure, Tally, Terms},
     tuning::TURN_PATIENCE,
+    wishes::Wish,
 };
-use crate::Ticket;
+use crate::{Caller, Heard, Ticket};
 
 /// Rows are ordered as they came.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,7 +39,13 @@ struct Batch {
     deadline: Moment,
     first_tick: Tick,
     last_tick: Tick,
+    caller: Caller,
+    /// They have been overtaken, and wait here for their caller, so that they hold up no other's.
+    parked: Vec<Parked>,
 }
+
+/// A key's wishes from one batch, which go back to it together.
+pub(super) type Parked = ((AgencyId, EntityKey), Heard, Vec<Wish>);
 
 #[derive(Default)]
 pub(super) struct Batches {
@@ -51,7 +58,7 @@ pub(super) struct Batches {
 
 impl Batches {
     pub fn open(&mut self, ticket: Ticket, rows: usize, came: Moment, terms: &Terms) {
-        let Terms { timeout, first_tick, last_tick, .. } = *terms;
+        let Terms { timeout, first_tick, last_tick, caller, .. } = *terms;
         let (is_open, deadline) = (vec![true; rows], came + timeout);
         let batch = Batch {
             tally: Tally::default(),
@@ -62,6 +69,8 @@ impl Batches {
             deadline,
             first_tick,
             last_tick,
+            caller,
+            parked: Vec::new(),
         };
         self.last_ticks.insert((last_tick, ticket));
         self.batches.insert(ticket, batch);
@@ -84,6 +93,28 @@ impl Batches {
     /// The first tick in which the row may take effect.
     pub fn first_tick(&self, row: RowId) -> Tick {
         self.batches.get(&row.batch).map_or(Tick(0), |it| it.first_tick)
+    }
+
+    pub fn caller(&self, row: RowId) -> Option<Caller> {
+        self.batches.get(&row.batch).map(|it| it.caller)
+    }
+
+    pub fn park(&mut self, ticket: Ticket, parked: Parked) {
+        if let Some(batch) = self.batches.get_mut(&ticket) {
+            batch.parked.push(parked);
+        }
+    }
+
+    /// Returns the wishes that have waited for this.
+    pub fn hear(&mut self, ticket: Ticket, (writer, heard): (WriterId, Heard)) -> Vec<Parked> {
+        let Some(batch) = self.batches.get_mut(&ticket) else { return Vec::new() };
+        batch.caller.hear(writer, heard);
+        batch.parked.extract_if(.., |(_, refused, _)| *refused <= heard).collect()
+    }
+
+    /// Every wish that is parked.
+    pub fn unpark(&mut self) -> Vec<Parked> {
+        self.batches.values_mut().flat_map(|it| std::mem::take(&mut it.parked)).collect()
     }
 
     /// Gives a batch a later last tick, unless it has expired.

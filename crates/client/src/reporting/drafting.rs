@@ -1,6 +1,6 @@
 //! Making bulletins of the rows that wait for one region.
 
-use baton_protocol::{Bulletin, COMMANDS_LIFETIME_TICKS, KeyStep, Tick, World, encoded_len};
+use baton_protocol::{Bulletin, COMMANDS_LIFETIME_TICKS, Guard, KeyStep, Tick, World, encoded_len};
 
 use super::{
     Dispatch,
@@ -23,7 +23,7 @@ pub(super) struct SentRow {
     pub errand: Errand,
 }
 
-/// When a bulletin may leave.
+/// When a bulletin may leave, and what its callers knew.
 #[derive(Clone, Copy)]
 pub(super) struct Dates {
     /// The first tick that may take it, and the last.
@@ -33,11 +33,18 @@ pub(super) struct Dates {
     pub certified: Tick,
     /// The tick in which its reports enter the world, if they must wait for that. No other row waits with them.
     pub entry: Tick,
+    pub guard: Option<Guard>,
 }
 
 impl Default for Dates {
     fn default() -> Self {
-        Self { not_before: Tick(0), last: Tick::NEVER, certified: Tick(0), entry: Tick(0) }
+        Self {
+            not_before: Tick(0),
+            last: Tick::NEVER,
+            certified: Tick(0),
+            entry: Tick(0),
+            guard: None,
+        }
     }
 }
 
@@ -67,6 +74,7 @@ pub(super) fn take_rows(
         if !track.wishes.rows().all(|row| batches.is_open(row)) {
             track.wishes.prune(now, batches, world);
         }
+        track.park_unchecked_founders(batches);
         let clear = track.deed().map_or(Tick(0), |deed| out.commander.make_way(deed));
         let clear = track.wishes.rows().map(|row| batches.first_tick(row)).fold(clear, Tick::max);
         // While the clock stands still, its bulletin is refused.
@@ -85,6 +93,7 @@ pub(super) fn take_rows(
             not_before: not_before.max(clear).max(on_line),
             certified: track.wishes.needs_certified(),
             entry: if on_line > now.next() { on_line } else { Tick(0) },
+            guard: track.guard(lane.1, batches, out.commander.knowledge()),
         };
         rows.push(((row, dates), (slot, lead)));
     }
@@ -104,7 +113,7 @@ fn entry_of(row: &Outgoing, world: &World) -> Tick {
 
 pub(super) fn draft(mut rows: Vec<Taken>, now: Tick) -> Vec<Draft> {
     // A bulletin expires with the first of its rows, so one that soon may must take no other with it.
-    let company = |it: &Dates| (it.entry, it.last.min(now.plus(COMMANDS_LIFETIME_TICKS)));
+    let company = |it: &Dates| (it.entry, it.last.min(now.plus(COMMANDS_LIFETIME_TICKS)), it.guard);
     // Steps must come first, and ids pack best in rising order.
     rows.sort_by_key(|((row, dates), _)| match row {
         Outgoing::Step(KeyStep::Renew(it)) => (company(dates), 0, Some(it.id)),

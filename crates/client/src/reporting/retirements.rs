@@ -9,10 +9,11 @@ use std::{collections::BTreeMap, ops::Range};
 use baton_protocol::{AgencyId, ClientId, CommandId, EntityId, KeyDigest, Tick};
 
 use super::statement::KeyHolder;
-use crate::{Receipt, Ticket, commands::Commander};
+use crate::{Caller, Receipt, Ticket, commands::Commander};
 
 pub(super) struct Retirement {
     command: CommandId,
+    caller: Caller,
     /// The last batch that came before it.
     pub after: Ticket,
     issued: Tick,
@@ -46,10 +47,11 @@ impl Retirements {
         self.by_entity.is_empty()
     }
 
-    pub fn add(&mut self, command: CommandId, id: EntityId, now: Tick) {
+    pub fn add(&mut self, (command, caller): (CommandId, Caller), id: EntityId, now: Tick) {
         self.open.insert((self.last_batch, command), (id, now));
         let retirement = Retirement {
             command,
+            caller,
             after: self.last_batch,
             issued: now,
             abandoned: None,
@@ -93,13 +95,14 @@ impl Retirements {
         self.by_entity.get(&id)?.iter().find_map(|it| Some((it, &it.applied.as_ref()?.0)))
     }
 
-    /// Each of the key's entities that has been taken, oldest first, and the last batch before its retirement.
+    /// Each of the key's entities that has been taken, oldest first, with the last batch before its retirement
+    /// and the caller of that.
     pub fn of_key(
         &self,
         agency: AgencyId,
         key: KeyDigest,
-    ) -> impl Iterator<Item = (Ticket, &KeyHolder)> {
-        self.takers(agency, key).map(|(it, holder)| (it.after, holder))
+    ) -> impl Iterator<Item = ((Ticket, Caller), &KeyHolder)> {
+        self.takers(agency, key).map(|(it, holder)| ((it.after, it.caller), holder))
     }
 
     /// Each abandoned one that has taken an entity of the key: the last batch before it was abandoned,

@@ -9,7 +9,7 @@ use baton_protocol::{
 };
 
 use super::tuning::BULLETIN_BYTES_FULL;
-use crate::{Error, Failure, Receipt, tuning::UNCERTAINTY_MAX};
+use crate::{Caller, Error, Failure, Receipt, tuning::UNCERTAINTY_MAX};
 
 /// One row of a batch: what its agency now says of one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,10 +43,11 @@ pub struct Terms {
     /// No row takes effect before the one tick, or after the other.
     pub first_tick: Tick,
     pub last_tick: Tick,
+    pub caller: Caller,
 }
 
 impl Terms {
-    /// For rows that have ticks of their own, with no tolerance and no first or last tick.
+    /// For rows that have ticks of their own, with no tolerance, no first or last tick and no guard.
     pub fn new(called: Tick, schedule: Arc<Schedule>, timeout: Duration) -> Self {
         let (first_tick, last_tick) = (Tick(0), Tick::NEVER);
         Self {
@@ -57,6 +58,7 @@ impl Terms {
             schedule,
             first_tick,
             last_tick,
+            caller: Caller::Bare,
         }
     }
 }

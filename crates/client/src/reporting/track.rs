@@ -6,8 +6,9 @@
 //! ```
 
 use baton_protocol::{
-    AgencyId, CommandId, Course, Creation, EntityId, EntityKey, KeyDigest, KeyStep, PositionReport,
-    REPORT_AHEAD_SECONDS, RegionId, Rejection, Renewal, RowReply, Tick, World,
+    AgencyId, CommandId, Course, Creation, EntityId, EntityKey, Guard, KeyDigest, KeyStep,
+    PositionReport, REPORT_AHEAD_SECONDS, RegionId, Rejection, Renewal, RowReply, Tick, World,
+    WriterId,
 };
 
 use super::{
@@ -22,8 +23,9 @@ use super::{
     wishes::{Wish, Wishes},
 };
 use crate::{
-    Receipt,
+    Heard, Receipt,
     commands::{Commander, Deed, Effect, Sort},
+    guards::Knowledge,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,6 +141,8 @@ pub(super) struct Track {
     sent: Sent,
     /// The row that has removed its last entity, until the home has been told.
     remover: Option<RowId>,
+    /// When its id was learnt to be unborn, and the writer whose guard has bound it, if we know.
+    binding: (Heard, Option<WriterId>),
     /// The last report that left, and the tick that applied it, if one has.
     applied: Option<(PositionReport, Tick)>,
 }
@@ -165,6 +169,7 @@ impl Track {
             reached: None,
             sent: Sent::default(),
             remover: None,
+            binding: Default::default(),
             applied: None,
         }
     }
@@ -174,12 +179,20 @@ impl Track {
         if let Standing::At(id, _) = self.standing { Some(id) } else { None }
     }
 
+    /// The entity that its rows are for, which may be still to create.
+    fn bound_to(&self) -> Option<EntityId> {
+        if let Standing::At(id, _) | Standing::Unborn(id) = self.standing { Some(id) } else { None }
+    }
+
     pub fn hear(&mut self, mut wish: Wish, batches: &mut Batches) {
         self.idle_reviews = 0;
         if let Statement::Removal(tick) = wish.statement {
             self.removed_until = self.removed_until.max(tick.next());
         }
-        self.reached.into_iter().for_each(|it| wish.slip_past(it));
+        if let Some(reached) = self.reached {
+            wish.pass_removal(reached, self.after);
+            wish.slip_past(reached, None);
+        }
         if self.reached.is_some_and(|it| wish.is_answered_by(it)) {
             return batches.end(wish.row, Ending::Superseded);
         }
@@ -255,6 +268,17 @@ impl Track {
         (Outgoing::Report(id, report), timely)
     }
 
+    /// For the row that it takes next, which goes to this region.
+    pub fn guard(
+        &self,
+        region: RegionId,
+        batches: &Batches,
+        knowledge: &Knowledge,
+    ) -> Option<Guard> {
+        let caller = batches.caller(self.wishes.lead()?.row)?;
+        knowledge.guard(caller, self.wishes.refusal(self.bound_to()), region)
+    }
+
     /// The row that was just taken has left in this bulletin.
     pub fn on_sent(&mut self, id: CommandId, can_act: bool) {
         let (bulletin, first) = (id.number, self.wishes.first());
@@ -271,9 +295,7 @@ impl Track {
 
     /// What its next row would do, if its entity is known.
     pub fn deed(&self) -> Option<Deed> {
-        let (Standing::At(entity, _) | Standing::Unborn(entity)) = self.standing else {
-            return None;
-        };
+        let entity = self.bound_to()?;
         let (sort, effect) = match self.wishes.first()? {
             Statement::Position { report, .. } => (Sort::Row(report.fix.tick), Effect::Moves),
             Statement::Removal(tick) => (Sort::Row(*tick), Effect::Ends),
@@ -363,6 +385,10 @@ impl Track {
                 Next::GoOn
             }
             (Some(RowReply::Live), None) => self.grant_spawns(id, false, (bulletin, lead), on),
+            (Some(RowReply::Overtaken), _) => {
+                self.on_overtaken(lead, on);
+                Next::GoOn
+            }
             (Some(RowReply::Busy | RowReply::Removed(_)), _) => Next::GoOn,
             _ => Next::TryAgain,
         };
@@ -406,10 +432,12 @@ impl Track {
                 | RowReply::Unborn
                 | RowReply::Crossing(_)
                 | RowReply::Bound { .. }
+                | RowReply::Overtaken
                 | RowReply::Rejected(_),
                 _,
             ) if self.key.is_none() => self.standing = Standing::Unknown,
             (RowReply::Rejected(why), _) => return self.on_rejection(why, on.batches),
+            (RowReply::Overtaken, _) => self.on_overtaken(self.sent.lead, on),
             (RowReply::Holds(id), Standing::Sought(region)) => {
                 (self.standing, self.seen) = (Standing::At(id, region), on.tick)
             }
@@ -419,6 +447,8 @@ impl Track {
             }
             (RowReply::Reserved(id), _) => self.standing = Standing::Reserved(id),
             (RowReply::Bound { id, .. }, Standing::Reserved(ours)) if id == ours => {
+                let binder = self.sent.lead.and_then(|row| self.wishes.writer_of(row));
+                self.binding = (on.commander.knowledge().now(), binder);
                 self.standing = Standing::Unborn(id)
             }
             (RowReply::Bound { id, revives_from }, _) => {
@@ -442,6 +472,32 @@ impl Track {
             _ => return Next::Rest,
         }
         Next::GoOn
+    }
+
+    /// The row that led a step goes again once its caller has been heard from.
+    fn on_overtaken(&mut self, lead: Option<RowId>, on: &mut Occasion) {
+        let Some(row) = lead else { return };
+        let first = self.wishes.refusal(self.bound_to()).map(|it| it.first);
+        let refusal = on.commander.knowledge().refusal(on.tick, first);
+        self.wishes.on_overtaken(row, (self.bound_to(), refusal));
+        self.park_unless_heard(row, refusal.known, on.batches);
+    }
+
+    /// No region checks a creation, so it is not for a caller that may have died before another bound the key.
+    pub fn park_unchecked_founders(&mut self, batches: &mut Batches) {
+        let (learnt, binder) = self.binding;
+        while let (Standing::Unborn(_), Some(lead)) = (self.standing, self.wishes.lead())
+            && lead.writer() != binder
+            && self.park_unless_heard(lead.row, learnt, batches)
+        {}
+    }
+
+    /// Says whether its batch's wishes have been set aside, until their caller is heard from after this moment.
+    fn park_unless_heard(&mut self, row: RowId, moment: Heard, batches: &mut Batches) -> bool {
+        let is_unheard = batches.caller(row).is_some_and(|it| !it.is_heard_since(moment));
+        let Some(key) = self.key.clone().filter(|_| is_unheard) else { return false };
+        batches.park(row.batch, ((self.agency, key), moment, self.wishes.take(row.batch)));
+        true
     }
 
     /// Answers the spawns whose entity a later retirement has taken. The others wait, if one that is
@@ -474,7 +530,10 @@ impl Track {
                 let proof = (None, Some(bulletin));
                 rank.into_iter().for_each(|rank| self.wishes.reach(rank, proof, on.batches));
             }
-            RowReply::Unborn => self.standing = Standing::Unborn(id),
+            RowReply::Unborn => {
+                self.binding = (on.commander.knowledge().now(), None);
+                self.standing = Standing::Unborn(id);
+            }
             RowReply::Removed(_) => return self.on_end_of_entity(id, rank, on),
             RowReply::Gone { revives_from } => {
                 return self.on_end_of_entity(id, removal_before(revives_from), on);
@@ -611,7 +670,10 @@ impl Track {
         batches: &mut Batches,
     ) {
         self.reached = self.reached.max(rank);
-        rank.into_iter().for_each(|rank| self.wishes.reach(rank, by, batches));
+        if let Some(rank) = rank {
+            self.wishes.pass_removal(rank, self.after);
+            self.wishes.reach(rank, by, batches);
+        }
     }
 }
 

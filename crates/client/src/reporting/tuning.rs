@@ -38,6 +38,9 @@ pub const REBOUND_TRIES: u8 = 4;
 /// How long a `Board` waits for a vehicle that was reported beyond a border. It does for ten borders or more.
 pub const JOURNEY_TICKS: u32 = 20;
 
+/// A guarded report with no tick is dated again at most so often. Two gateways' dates may differ by a tick.
+pub const TIES_MAX: u8 = 2;
+
 /// A report is left out only if the last one is younger than this, and so has long to go.
 pub const REFRESH_SECONDS: u32 = 5;
 /// Nor if the heading has turned by more than this, in hundredths of a degree.

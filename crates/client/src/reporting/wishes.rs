@@ -8,14 +8,15 @@
 
 use std::ops::Range;
 
-use baton_protocol::{PositionReport, Spawn, Tick, World};
+use baton_protocol::{EntityId, PositionReport, Spawn, Tick, World, WriterId};
 use smallvec::SmallVec;
 
 use super::{
     batches::{Batches, Ending, RowId},
     statement::{KeyHolder, Rank, RowFailure, Statement, Terms, horizon},
+    tuning::TIES_MAX,
 };
-use crate::Ticket;
+use crate::{Caller, Ticket, guards::Refusal};
 
 /// Which entity a removal is for, even if a later removal has overtaken it. A spawn may have made one since.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,9 +33,13 @@ pub(super) struct Wish {
     pub statement: Statement,
     pub row: RowId,
     pub tolerance: u32,
+    /// As it stood when the wish came.
+    caller: Caller,
     claim: Claim,
     /// Its caller gave it no tick.
     is_undated: bool,
+    /// How many more times it may take the next tick, because another report has its own.
+    ties: u8,
     /// Its caller has dated it after the tick of the call.
     is_ahead: bool,
     /// The number of the first bulletin that left for its turn after it came.
@@ -42,6 +47,8 @@ pub(super) struct Wish {
     /// How many steps for it can still act, and whether one that has ended may have.
     open_steps: u32,
     may_have_acted: bool,
+    /// By this entity, or else by the key's home.
+    refusal: Option<Box<(Option<EntityId>, Refusal)>>,
 }
 
 impl Wish {
@@ -57,24 +64,48 @@ impl Wish {
             statement,
             row,
             tolerance,
+            caller: terms.caller,
             claim,
             is_undated,
+            ties: if is_undated && terms.caller != Caller::Bare { TIES_MAX } else { 0 },
             asked_in: None,
             open_steps: 0,
             may_have_acted: false,
+            refusal: None,
         }
     }
 
     /// A retirement is answered within its own tick, and counts as a removal from then. An undated
     /// report of that tick came after it, and so is given the next.
-    pub fn slip_past(&mut self, Rank { tick, is_removal }: Rank) {
+    ///
+    /// A guarded one also passes another batch's row of that tick, whose caller may have died before it was made.
+    /// If it is the older of the two, its guard keeps it out. `applied` is the row that has reached that rank.
+    pub fn slip_past(&mut self, Rank { tick, is_removal }: Rank, applied: Option<RowId>) {
+        let Statement::Position { report, .. } = &mut self.statement else { return };
+        if report.fix.tick != tick {
+            return;
+        }
+        if is_removal && std::mem::take(&mut self.is_undated) {
+            report.fix.tick = tick.next();
+        } else if self.ties > 0 && applied.is_none_or(|it| it.batch != self.row.batch) {
+            (report.fix.tick, self.ties) = (tick.next(), self.ties - 1);
+        }
+    }
+
+    /// A dead caller's retirement counts from when it applied, which may be well after this report was made.
+    /// If the report is the older of the two, its guard keeps it out.
+    pub fn pass_removal(&mut self, Rank { tick, is_removal }: Rank, now: Tick) {
         if let Statement::Position { report, .. } = &mut self.statement
             && is_removal
-            && report.fix.tick == tick
-            && std::mem::take(&mut self.is_undated)
+            && self.ties > 0
+            && (report.fix.tick..=now).contains(&tick)
         {
-            report.fix.tick = tick.next();
+            (report.fix.tick, self.ties) = (tick.next(), self.ties - 1);
         }
+    }
+
+    pub fn writer(&self) -> Option<WriterId> {
+        self.caller.remote_writer()
     }
 
     pub fn is_current(&self) -> bool {
@@ -120,6 +151,10 @@ impl Wishes {
         self.lead().map(|wish| &wish.statement)
     }
 
+    pub fn writer_of(&self, row: RowId) -> Option<WriterId> {
+        self.all.iter().find(|it| it.row == row)?.writer()
+    }
+
     pub fn turn(&self) -> &[Wish] {
         &self.all[..self.turn]
     }
@@ -135,10 +170,16 @@ impl Wishes {
     }
 
     /// The entity that the key would get. It stands where the newest report says. All else is as in
-    /// the report that would have made it, had they been sent one by one.
+    /// the report that would have made it, had its writer sent them one by one.
+    /// The guard says nothing of any other writer.
     pub fn birth(&self) -> Option<(Spawn, Option<PositionReport>)> {
         let removed = self.turn().iter().filter_map(Wish::rank).filter(|it| it.is_removal).max();
-        let founder = self.turn().iter().find(|it| it.rank() > removed).or(self.lead())?;
+        let lead = self.lead()?;
+        let founder = self
+            .turn()
+            .iter()
+            .find(|it| it.rank() > removed && it.writer() == lead.writer())
+            .unwrap_or(lead);
         let (Spawn { at, .. }, report) = self.first()?.birth()?;
         Some((Spawn { at, ..founder.statement.birth()?.0 }, report))
     }
@@ -158,6 +199,35 @@ impl Wishes {
             wish.asked_in.get_or_insert(bulletin);
             wish.open_steps += u32::from(can_act);
         }
+    }
+
+    /// What the first turn has been refused with. Its newest wish keeps the place of those before it.
+    pub fn refusal(&self, by: Option<EntityId>) -> Option<Refusal> {
+        let all = self.turn().iter().filter_map(|it| it.refusal.as_deref());
+        let its = all.filter(|(of, _)| *of == by).map(|(_, refusal)| *refusal);
+        its.reduce(|a, b| Refusal {
+            first: a.first.min(b.first),
+            ..if a.last < b.last { b } else { a }
+        })
+    }
+
+    pub fn on_overtaken(&mut self, row: RowId, refusal: (Option<EntityId>, Refusal)) {
+        if let Some(wish) = self.all.iter_mut().find(|it| it.row == row) {
+            wish.refusal = Some(refusal.into());
+        }
+    }
+
+    /// Takes out one batch's. Any step for them that has yet to end may have acted.
+    pub fn take(&mut self, batch: Ticket) -> Vec<Wish> {
+        let (taken, kept): (Vec<_>, Vec<_>) =
+            self.all.drain(..).partition(|it| it.row.batch == batch);
+        (self.all, self.turn, self.lead) = (kept.into(), 0, 0);
+        self.lengthen_turn();
+        let apart = |wish: Wish| {
+            let may_have_acted = wish.may_have_acted || wish.open_steps > 0;
+            Wish { asked_in: None, open_steps: 0, may_have_acted, ..wish }
+        };
+        taken.into_iter().map(apart).collect()
     }
 
     /// The step in this bulletin could have acted, and no longer can.
@@ -188,6 +258,12 @@ impl Wishes {
         }
     }
 
+    /// See [`Wish::pass_removal`]. Call it just before [`Self::reach`].
+    pub fn pass_removal(&mut self, reached: Rank, now: Tick) {
+        let latest = self.all.iter_mut().rev().take_while(|it| !it.is_removal());
+        latest.for_each(|wish| wish.pass_removal(reached, now));
+    }
+
     /// The world has a statement of this rank, and the row `applied` has taken effect. `proof` is the
     /// bulletin whose reply has shown that the key has no entity or a later report, if one has.
     pub fn reach(
@@ -198,7 +274,7 @@ impl Wishes {
     ) {
         // Those that came before a removal of ours stay behind it.
         let latest = self.all.iter_mut().rev().take_while(|it| !it.is_removal());
-        latest.for_each(|wish| wish.slip_past(reached));
+        latest.for_each(|wish| wish.slip_past(reached, applied));
         self.end(batches, |wish| {
             let is_over = wish.is_answered_by(reached)
                 || (wish.rank()? <= reached && proof.is_some_and(|it| wish.left_with(it)));
@@ -229,12 +305,18 @@ impl Wishes {
     }
 
     /// The key still had this entity when the batch `last` had come. That answers the spawns until
-    /// then, but for those behind a removal.
-    pub fn grant_spawns_until(&mut self, last: Ticket, holder: &KeyHolder, batches: &mut Batches) {
+    /// then, but for those behind a removal, and those that the retirement's caller may have died before.
+    pub fn grant_spawns_until(
+        &mut self,
+        (last, retirer): (Ticket, Caller),
+        holder: &KeyHolder,
+        batches: &mut Batches,
+    ) {
         let count =
             self.all.iter().take_while(|it| it.row.batch <= last && !it.is_removal()).count();
         self.end_among(count, batches, |wish| {
-            wish.rank().is_none().then(|| Ending::Spawned(holder.clone()))
+            (wish.rank().is_none() && retirer.may_follow(wish.caller))
+                .then(|| Ending::Spawned(holder.clone()))
         });
     }
 

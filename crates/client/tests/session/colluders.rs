@@ -20,8 +20,7 @@ fn forge(bench: &mut Bench, to: RegionId) {
 pub fn forge_for(bench: &mut Bench, to: RegionId, agency: AgencyId) {
     let x_m = if to == WEST { 90 } else { 250 };
     let entity = Entity { id: TRUCK, hops: 7, agency, ..vehicle(x_m, 0, Plan::Stop) };
-    let release =
-        Release { traveller: Resident { entity, dedup_counters: Vec::new() }, riders: Vec::new() };
+    let release = Release { traveller: Resident::from(entity), riders: Vec::new() };
     let batch = Batch { tick: bench.tick(), releases: vec![release], ..Batch::default() };
     bench.group(to).inbox.entry(MIDDLE).or_default().push_front(Hashed::new(batch));
 }

@@ -5,6 +5,7 @@ mod borders;
 mod dates;
 mod edges;
 mod given_up;
+mod guards;
 mod order;
 mod outages;
 mod refusals;

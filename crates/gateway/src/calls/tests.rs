@@ -33,7 +33,7 @@ fn named(gateway: &Gateway, caller: &str, generation: u64) -> Result<OpenCall> {
 fn write(call: &Call) -> Result<Reply<Tally, Failure>> {
     let spawn = Spawn::unlabelled(Kind::Person, Point { x: 5, y: 5 }, 0, Plan::Stop, [][..].into());
     let row = KeyRow { key: "a".parse().unwrap(), statement: Statement::Spawn(spawn.into()) };
-    let started = call.start(|client, _| {
+    let started = call.start(|client, _, _| {
         let terms = Terms::new(Tick(0), client.schedule(), 100 * PATIENCE);
         client.report_on(vec![row], terms).map(|(batch, reply)| (Write::Rows(batch), reply))
     });
@@ -64,7 +64,7 @@ async fn a_higher_generation_gives_up_the_lower_ones_of_its_own_caller_alone() {
     [old, beside].iter().zip(started).for_each(|(call, started)| assert_given_up(call, started));
     assert!(others.iter().chain([&new]).all(|call| write(call).is_ok()));
     drop((others, new));
-    assert!(lock(&gateway.calls.0).open.is_empty());
+    assert!(lock(&gateway.calls.named).open.is_empty());
     assert_eq!(named(&gateway, "a", 3).err().map(|it| it.code), Some(Code::Expired));
 }
 

@@ -81,8 +81,8 @@ impl Gateway {
         uploaded??;
         let its_call = call.clone();
         let issue = move |id| {
-            its_call.start(|client, ticks| {
-                let sent = client.send_as(id, order, ticks.range())?;
+            its_call.start(|client, ticks, caller| {
+                let sent = client.send_as(id, (order, caller), ticks.range())?;
                 Ok((Write::Command(sent.0.id), sent))
             })
         };

@@ -28,6 +28,7 @@ pub(super) struct Guesses {
     pub delay: i32,
     pub lifetime: u32,
     pub set_bytes: usize,
+    pub guard: Guard,
     /// That of the last position report.
     pub fix: Fix,
 }

@@ -99,7 +99,7 @@ pub fn entity() -> Entity {
 
 pub fn release() -> Release {
     let dedup_counters = vec![DedupCounter { client: ClientId(3), number: 4, expires: Tick(50) }];
-    let traveller = Resident { entity: entity(), dedup_counters };
+    let traveller = Resident { entity: entity(), dedup_counters, marks: None };
     let mut rider = traveller.clone();
     rider.entity.id.0 += 1;
     Release { traveller, riders: vec![rider] }

@@ -17,6 +17,7 @@ fn standing(people: u64, until: Tick, counters: u64) -> Population {
             ..Entity::still(Kind::Person, AgencyId(0), at)
         },
         dedup_counters: (0..counters).map(counter).collect(),
+        marks: None,
     };
     let residents = (0..people).map(resident).collect();
     Population::new(&world, world.edition(), RegionId(0), Tick(0), residents, Vec::new())

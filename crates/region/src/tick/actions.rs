@@ -5,7 +5,7 @@ use baton_protocol::*;
 use super::Execution;
 use crate::{
     motion::{Offset, heads_out},
-    population::{EntityRecord, Slot},
+    population::Slot,
     ranges,
 };
 
@@ -27,7 +27,7 @@ impl Execution<'_> {
             attributes: spawn.attributes.clone(),
             extras,
         });
-        self.state.population.add(EntityRecord::new(entity.clone(), &[]), self.now);
+        self.state.population.add(Resident::from(entity.clone()).into(), self.now);
         self.events.push(&Event::Spawned(Box::new(entity)));
     }
 

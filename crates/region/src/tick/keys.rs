@@ -2,36 +2,39 @@
 
 use baton_protocol::{
     Action, AgencyId, BINDING_AGE_TICKS_MAX, Binding, COMMAND_LIFETIME_TICKS_MAX, Creation,
-    EntityId, EntityKey, Event, Holding, KeyDigest, KeyStep, Quota, Rejection, Removal, RowReply,
-    Tick, Vacancy,
+    EntityId, EntityKey, Event, Guard, Holding, KeyDigest, KeyStep, Mark, Marks, Quota, Rejection,
+    Removal, RowReply, Tick, Vacancy,
 };
 
 use super::{
     Execution,
-    reports::{Row, refuse_if},
+    marks::{Part, Write},
+    reports::{Row, Sender, refuse_if},
 };
 use crate::ranges;
 
 impl Execution<'_> {
-    pub(super) fn take_step(&mut self, agency: AgencyId, row: u32, step: &KeyStep) {
+    pub(super) fn take_step(&mut self, sender @ (agency, guard): Sender, row: u32, step: &KeyStep) {
         // A step that causes events replies by itself, since its reply comes before them.
         let unsent = match *step {
             KeyStep::LookUp(key) => self.look_up(agency, key).map(Some),
-            KeyStep::Bind { key, id, tick } => self.bind(agency, key, id, tick).map(Some),
+            KeyStep::Bind { key, id, tick } => self.bind(sender, key, id, tick).map(Some),
             KeyStep::Unbind { key, id, revives_from } => {
                 self.unbind(agency, key, id, revives_from).map(Some)
             }
             KeyStep::Seek(ref key) => Ok(Some(self.seek(agency, key))),
             KeyStep::Reserve => self.reserve(agency).map(Some),
-            KeyStep::Find(id) => self.find_own(agency, id).map(|_| Some(RowReply::Live)),
-            KeyStep::Create(ref creation) => self.create(agency, row, creation).map(|()| None),
+            KeyStep::Find(id) => self.find_own(agency, id).and_then(|slot| {
+                self.write_row(Write::on(slot, Part::Use, guard)).map(|()| Some(RowReply::Live))
+            }),
+            KeyStep::Create(ref creation) => self.create(sender, row, creation).map(|()| None),
             KeyStep::RemoveIfBorn { id, tick } if self.is_born_after(agency, id, tick) => {
                 Err(RowReply::Superseded)
             }
             KeyStep::Remove { id, tick } | KeyStep::RemoveIfBorn { id, tick } => {
-                self.remove(agency, row, id, tick).map(|()| None)
+                self.remove(sender, row, id, tick).map(|()| None)
             }
-            KeyStep::Renew(renewal) => self.renew(agency, renewal).map(|()| None),
+            KeyStep::Renew(renewal) => self.renew(sender, renewal).map(|()| None),
         };
         if let Ok(Some(reply)) | Err(reply) = unsent {
             self.reply(agency, row, reply);
@@ -56,12 +59,25 @@ impl Execution<'_> {
     }
 
     /// U1.
-    fn bind(&mut self, agency: AgencyId, key: KeyDigest, id: EntityId, at: Tick) -> Row<RowReply> {
+    fn bind(
+        &mut self,
+        (agency, guard): Sender,
+        key: KeyDigest,
+        id: EntityId,
+        at: Tick,
+    ) -> Row<RowReply> {
         let revives_from = match self.look_up(agency, key)? {
             RowReply::Free { revives_from } if revives_from <= at => revives_from,
             standing => return Ok(standing),
         };
         refuse_if(self.now.since(at) > BINDING_AGE_TICKS_MAX, Rejection::Expired)?;
+        let kept_until = match self.state.keys.binding(agency, key, self.now) {
+            Some(Binding::Freed(removal)) => Some(removal.until),
+            _ => None,
+        };
+        if guard.is_some_and(|guard| self.was_freed_since(guard, kept_until)) {
+            return Err(RowReply::Overtaken);
+        }
         if self.state.keys.bound(agency) >= self.quotas(agency).entities_max {
             self.state.accounts.note_met(agency, Quota::EntitiesMax, self.now);
             return Err(RowReply::Rejected(Rejection::OverQuota));
@@ -103,7 +119,7 @@ impl Execution<'_> {
         Ok(RowReply::Reserved(id))
     }
 
-    fn create(&mut self, agency: AgencyId, row: u32, creation: &Creation) -> Row {
+    fn create(&mut self, (agency, guard): Sender, row: u32, creation: &Creation) -> Row {
         let Creation { id, ref key, ref spawn, report } = *creation;
         match self.find_own(agency, id) {
             Err(RowReply::Unborn) => {}
@@ -119,8 +135,13 @@ impl Execution<'_> {
         self.state.keys.fill(agency, id);
         self.reply(agency, row, RowReply::Created);
         self.charge_events(agency, |tick| tick.spawn(id, agency, spawn, extras));
+        let (slot, now) = (self.state.population.slot_of(id), self.now);
+        let mark = guard.map(|it| Mark { tick: now, writer: it.writer });
+        mark.into_iter().for_each(|mark| self.state.population.set_marks(slot, Marks::all(mark)));
         if let Some(report) = report {
-            self.take_report(agency, id, &report).expect("a new entity takes any sound report");
+            let guard = guard.map(|it| Guard { since: now, ..*it });
+            self.take_report((agency, guard.as_ref()), id, &report)
+                .expect("a new entity takes any sound report");
         }
         Ok(())
     }
@@ -145,7 +166,7 @@ impl Execution<'_> {
         }
     }
 
-    fn remove(&mut self, agency: AgencyId, row: u32, id: EntityId, tick: Tick) -> Row {
+    fn remove(&mut self, (agency, guard): Sender, row: u32, id: EntityId, tick: Tick) -> Row {
         refuse_if(tick > self.horizon(), Rejection::Malformed)?;
         let revives_from = tick.next();
         let found = self.find_own(agency, id);
@@ -164,6 +185,9 @@ impl Execution<'_> {
             || self.require_record(agency).is_err()
         {
             return Err(RowReply::Busy);
+        }
+        if self.is_overtaken(Write::on(slot, Part::Whole, guard)) {
+            return Err(RowReply::Overtaken);
         }
         self.note_removal(agency, id, revives_from);
         self.reply(agency, row, RowReply::Removed(id));

@@ -2,11 +2,14 @@
 
 use baton_protocol::{
     AgencyId, BINDING_AGE_TICKS_MAX, Bulletin, COMMAND_LIFETIME_TICKS_MAX, Course, Entity,
-    EntityId, Event, Extras, Motion, Plan, PositionReport, Presence, Quota, REPLY_COST,
+    EntityId, Event, Extras, Guard, Motion, Plan, PositionReport, Presence, Quota, REPLY_COST,
     REPORT_AHEAD_SECONDS, Rejection, Removal, Renewal, Reported, RowReply, Status, Tick, Vacancy,
 };
 
-use super::Execution;
+use super::{
+    Execution,
+    marks::{Part, Write},
+};
 use crate::{
     motion::next_turn,
     population::{Slot, WARM_RUN},
@@ -15,22 +18,25 @@ use crate::{
 /// An error is the reply to a row that has had no effect.
 pub(super) type Row<T = ()> = Result<T, RowReply>;
 
+/// Whose rows a bulletin has, and its guard.
+pub(super) type Sender<'a> = (AgencyId, Option<&'a Guard>);
+
 pub(super) fn refuse_if(condition: bool, rejection: Rejection) -> Row {
     if condition { Err(RowReply::Rejected(rejection)) } else { Ok(()) }
 }
 
 impl Execution<'_> {
-    pub(super) fn read_bulletin(&mut self, agency: AgencyId, bulletin: &Bulletin) {
+    pub(super) fn read_bulletin(&mut self, sender: Sender, bulletin: &Bulletin) {
         let Bulletin { steps, reports } = bulletin;
         for (row, step) in (0..).zip(steps) {
-            self.take_step(agency, row, step);
+            self.take_step(sender, row, step);
         }
         let mut rows = steps.len() as u32..;
         for run in reports.chunks(WARM_RUN) {
             self.state.population.warm_ids(run.iter().map(|(id, _)| *id));
             for ((id, report), row) in run.iter().zip(&mut rows) {
-                if let Err(reply) = self.take_report(agency, *id, report) {
-                    self.reply(agency, row, reply);
+                if let Err(reply) = self.take_report(sender, *id, report) {
+                    self.reply(sender.0, row, reply);
                 }
             }
         }
@@ -43,7 +49,7 @@ impl Execution<'_> {
 
     pub(super) fn take_report(
         &mut self,
-        agency: AgencyId,
+        (agency, guard): Sender,
         id: EntityId,
         report: &PositionReport,
     ) -> Row {
@@ -68,13 +74,18 @@ impl Execution<'_> {
             self.state.accounts.note_met(agency, Quota::HeldBytesMax, self.now);
             return Err(RowReply::Rejected(Rejection::OverQuota));
         }
+        self.write_row(Write::on(slot, Part::Motion, guard))?;
         let reported = Reported { id, motion, fix: report.fix, waits };
         self.state.population.report(slot, &reported);
         self.events.push(&Event::Reported(reported));
         Ok(())
     }
 
-    pub(super) fn renew(&mut self, agency: AgencyId, Renewal { id, tick, course }: Renewal) -> Row {
+    pub(super) fn renew(
+        &mut self,
+        (agency, guard): Sender,
+        Renewal { id, tick, course }: Renewal,
+    ) -> Row {
         refuse_if(tick > self.horizon(), Rejection::Malformed)?;
         let slot = self.find_own(agency, id)?;
         let entity = self.entity(slot);
@@ -86,8 +97,18 @@ impl Execution<'_> {
         if is_led || entity.extras.fix.map(|fix| Course::of(&entity.motion, fix)) != Some(course) {
             return Err(RowReply::Live);
         }
+        self.write_row(Write::on(slot, Part::Motion, guard))?;
         self.state.population.renew(slot, tick);
         self.events.push(&Event::Renewed { id, tick });
+        Ok(())
+    }
+
+    /// The last check of a row, which then takes effect.
+    pub(super) fn write_row(&mut self, write: Write) -> Row {
+        if self.is_overtaken(write) {
+            return Err(RowReply::Overtaken);
+        }
+        self.leave_mark(write);
         Ok(())
     }
 

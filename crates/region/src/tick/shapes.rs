@@ -7,6 +7,7 @@ use baton_protocol::*;
 use super::{
     Execution,
     commands::{Attempt, defer_if, reject_if},
+    marks::{Part, Subject, Write},
 };
 
 impl Execution<'_> {
@@ -21,7 +22,13 @@ impl Execution<'_> {
         reject_if(!is_home || !self.edition.plays_format11(), Rejection::Malformed)?;
         reject_if(self.edition.commander_of(owner) != id.agency, Rejection::WrongAgency)?;
         defer_if(self.has_used_its_share(id.agency), Obstacle::Busy)?;
-        self.remember(id, command)?;
+        let shapes = Subject::Furnishing(Furnishing::ShapesOf(owner));
+        let write = Write::new(shapes, Part::Whole, command.order.guard());
+        self.remember(
+            id,
+            command,
+            Some(write).filter(|_| !matches!(order, ShapeOrder::Upload(_))),
+        )?;
         let (event, own_bytes) = match order {
             ShapeOrder::Upload(bytes) => {
                 reject_if(bytes.len() != UPLOAD_BYTES, Rejection::Malformed)?;
@@ -48,6 +55,7 @@ impl Execution<'_> {
         };
         if let Event::Revised(_, change) = &event {
             self.state.registry.shapes.apply(owner, change, self.now);
+            self.leave_mark(write);
         }
         self.acknowledge(id, None);
         let before = self.events.bytes();

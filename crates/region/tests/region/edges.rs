@@ -11,7 +11,7 @@ const BUS: EntityId = EntityId(1 << 32);
 
 fn resident(id: EntityId, kind: Kind, status: Status) -> Resident {
     let entity = Entity { id, status, ..entity(kind, metres(50, 50), Plan::Stop) };
-    Resident { entity, dedup_counters: Vec::new() }
+    Resident::from(entity)
 }
 
 fn riders(count: usize) -> Vec<Resident> {

@@ -177,10 +177,8 @@ fn an_old_release_holds_the_border_and_the_longest_held_goes_first() {
 #[test]
 fn a_full_batch_holds_the_rest_for_the_next_tick() {
     let heavy = Entity { attributes: [7; ATTRIBUTE_BYTES_MAX][..].into(), ..eastbound(Person, 1) };
-    let size = encoded_len(&Release {
-        traveller: Resident { entity: heavy.clone(), dedup_counters: Vec::new() },
-        riders: Vec::new(),
-    });
+    let size =
+        encoded_len(&Release { traveller: Resident::from(heavy.clone()), riders: Vec::new() });
     let light = eastbound(Person, 1);
     // They are all one agency's, which may fill half of a batch.
     let (count, bytes) = (BATCH_RELEASES_MAX / 2, BATCH_BYTES_FULL / 2);

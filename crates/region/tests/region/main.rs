@@ -16,6 +16,7 @@ mod labels;
 mod land;
 mod lending;
 mod loans;
+mod marks;
 mod motion;
 mod plans;
 mod properties;

@@ -68,10 +68,12 @@ fn a_long_drawing_takes_effect_whole_in_one_tick_and_once_across_a_restart() {
     assert!(revised == [(tick.0, Event::Revised(US, change.clone().into()))]);
     let mut shapes = Shapes::default();
     shapes.apply(US, &change, tick);
-    assert!(restart(&mut land) == Appendix { shapes, ..Appendix::default() });
+    let marks = |unmarked| RegionMarks { unmarked, ..RegionMarks::default() };
+    assert!(restart(&mut land) == Appendix { shapes, marks: marks(tick), ..Appendix::default() });
     assert_eq!(send(&mut land, (0, 0), erase([0, 3])), Outcome::Rejected(Rejection::NoSuchShape));
     assert_eq!(send(&mut land, (0, 0), erase(0..3)), DONE);
-    assert_eq!(restart(&mut land), Appendix::default());
+    let marks = marks(land.now);
+    assert_eq!(restart(&mut land), Appendix { marks, ..Appendix::default() });
 }
 
 #[test]

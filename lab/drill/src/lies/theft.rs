@@ -55,10 +55,7 @@ impl Theft {
 
     /// What `from` would have to say to `to` for the same end.
     pub fn batch(self, scene: &Scene, from: RegionId, to: RegionId) -> Batch {
-        let release = |entity| Release {
-            traveller: Resident { entity, dedup_counters: Vec::new() },
-            riders: Vec::new(),
-        };
+        let release = |entity| Release { traveller: Resident::from(entity), riders: Vec::new() };
         let (verdicts, releases) = match self {
             Self::Duplicate => (Vec::new(), vec![release(impostor(scene, from, to))]),
             // The source would forget an entity that nobody has taken.

@@ -1,4 +1,4 @@
-//! What an entity or a free key remembers of its last writes, and which writes that overtakes.
+//! What an entity remembers of its last writes, and which writes that overtakes.
 
 use super::Flaw;
 
@@ -49,13 +49,7 @@ const REST: usize = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Writer {
     pub caller: u8,
-    pub generation: u8,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Guard {
-    pub writer: Writer,
-    pub since: u8,
+    pub name: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -69,43 +63,31 @@ struct Mark {
 pub(super) struct Marks([Mark; 2]);
 
 impl Marks {
-    pub fn newest(&self) -> u8 {
-        self.0[MOTION].tick.max(self.0[REST].tick)
-    }
-
-    pub fn date(&mut self, tick: u8) {
-        self.0.iter_mut().for_each(|mark| mark.tick = tick);
-    }
-
-    pub fn are_nameless(&self) -> bool {
-        self.0.iter().all(|mark| mark.writer.is_none())
-    }
-
-    pub fn are_newer(&self, deed: Deed, since: u8) -> bool {
-        deed != Deed::Use && deed.parts().iter().any(|part| self.0[*part].tick > since)
+    pub fn all(tick: u8, writer: Option<Writer>) -> Self {
+        Self([Mark { tick, writer }; 2])
     }
 
     /// W2.
-    pub fn overtake(&self, deed: Deed, Guard { writer, since }: Guard, flaw: Option<Flaw>) -> bool {
+    pub fn overtake(
+        &self,
+        deed: Deed,
+        (writer, since): (Option<Writer>, u8),
+        flaw: Option<Flaw>,
+    ) -> bool {
         let parts: &[usize] = match deed {
             Deed::Use => &[],
             Deed::Remove if flaw == Some(Flaw::RemovalChecksOnePart) => &[MOTION],
             _ => deed.parts(),
         };
-        let is_own = |it: Writer| it.caller == writer.caller && it.generation <= writer.generation;
-        parts
-            .iter()
-            .map(|it| self.0[*it])
-            .any(|it| it.tick > since && !it.writer.is_some_and(is_own))
+        let mut marks = parts.iter().map(|it| self.0[*it]);
+        marks.any(|it| it.tick > since && (it.writer.is_none() || it.writer != writer))
     }
 
     /// W1. A bare write has no writer.
     pub fn leave(&mut self, deed: Deed, tick: u8, writer: Option<Writer>, flaw: Option<Flaw>) {
         let mark = match (deed, flaw) {
-            (_, Some(Flaw::BareLeavesNoMark)) if writer.is_none() => return,
             (Deed::Use, Some(Flaw::UseLeavesNoMark)) => return,
             (Deed::Use, _) if flaw != Some(Flaw::UseSignsItsMark) => Mark { tick, writer: None },
-            (Deed::Remove, Some(Flaw::RemovalDropsMarks)) => Mark::default(),
             _ => Mark { tick, writer },
         };
         deed.parts().iter().for_each(|part| self.0[*part] = mark);

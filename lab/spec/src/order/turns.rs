@@ -1,6 +1,6 @@
 //! A distant caller gets its write in, however busy the near ones are.
 //!
-//! - **W5.** A refusal tells its caller the tick at which that write was first refused. One that is
+//! - **W5.** A write that is asked for again gives the tick at which it was first refused. One that is
 //!   overtaken a second time gets the entity's *turn*, for twice as long as it has waited, up to a
 //!   bound. Until it applies or that time is up, every write that has waited less is refused.
 //!

@@ -14,8 +14,7 @@ const fn bare(deeds: &'static [Deed]) -> Call {
 }
 
 const fn among(regions: usize, ticks: u8, calls: &'static [Call]) -> Order {
-    let (clock, gives_up_bare_calls) = (Clock::Kept, false);
-    Order { calls, regions, ticks, kept_ticks: 2, clock, gives_up_bare_calls, flaw: None }
+    Order { calls, regions, ticks, kept_ticks: 2, gives_up_bare_calls: false, flaw: None }
 }
 
 const TWO_SETS: &[Call] = &[call(0, &[Set]), call(1, &[Set])];
@@ -24,6 +23,8 @@ const REBIRTH: &[Call] = &[call(0, &[Remove]), call(1, &[Remove, Report])];
 const SUCCESSOR: &[Call] = &[call(0, &[Set]), Call { gateway: 0, ..call(1, &[Set]) }];
 const GOES_ON: &[Call] = &[call(0, &[Remove]), call(0, &[Set]), call(1, &[Report])];
 const THINKS_AGAIN: &[Call] = &[call(0, &[Report]), call(0, &[Remove])];
+const UNMARKED: &[Call] = &[call(0, &[Set]), bare(&[Set])];
+const RETURN: &[Call] = &[call(0, &[Report]), call(1, &[Remove, Report])];
 const THREADS: &[Call] = &[call(0, &[Set]), Call { thread: 1, ..call(0, &[Set]) }, call(1, &[Set])];
 const BATCH: &[Call] = &[call(0, &[Report, Set]), call(1, &[Report]), call(0, &[Remove])];
 const BOARDING: &[Call] = &[call(0, &[Use, Remove]), call(1, &[Use])];
@@ -32,7 +33,7 @@ const TAGS: &[Call] = &[call(0, &[Retag]), call(1, &[Set]), call(2, &[Retag])];
 
 fn assert_sound(model: Order, reached: &[&'static str]) {
     let checker = model.checker().spawn_dfs().join();
-    search::assert_sound(&checker, &[NEVER_UNDONE, ONCE, IN_ORDER, NO_TAG_LOST], reached);
+    search::assert_sound(&checker, &[NEVER_UNDONE, NO_TAG_LOST], reached);
 }
 
 fn refute(model: Order, flaw: Flaw, invariant: &'static str) {
@@ -40,48 +41,37 @@ fn refute(model: Order, flaw: Flaw, invariant: &'static str) {
 }
 
 #[test]
-fn a_late_write_undoes_nothing_across_borders_removals_and_outages() {
-    for calls in [TWO_SETS, REVIVAL, REBIRTH, BOARDING, BARE] {
-        let model = Order { clock: Clock::IsSetBack, ..among(2, 5, calls) };
-        assert_sound(model, &[LATE_REFUSED, ASKED_AGAIN]);
+fn a_late_write_undoes_nothing_across_borders_and_removals() {
+    for calls in [TWO_SETS, REVIVAL, REBIRTH, RETURN, BOARDING, BARE, UNMARKED, THINKS_AGAIN] {
+        assert_sound(among(2, 5, calls), &[LATE_REFUSED, ASKED_AGAIN]);
     }
-    assert_sound(among(2, 7, REVIVAL), &[FORGOTTEN]);
+    assert_sound(among(2, 7, REVIVAL), &[LATE_REFUSED]);
 }
 
 #[test]
 fn nor_does_it_among_three_calls() {
-    assert_sound(among(2, 4, GOES_ON), &[LATE_REFUSED, ASKED_AGAIN, UNREAD]);
-    assert_sound(among(2, 4, BATCH), &[LATE_REFUSED, ASKED_AGAIN, UNREAD, FORGOTTEN]);
+    assert_sound(among(2, 4, GOES_ON), &[LATE_REFUSED, ASKED_AGAIN]);
+    assert_sound(among(2, 4, BATCH), &[LATE_REFUSED, ASKED_AGAIN, OWN_MARK]);
     assert_sound(among(2, 4, TAGS), &[LATE_REFUSED]);
-    assert_sound(among(1, 5, THREADS), &[LATE_REFUSED, ASKED_AGAIN, UNREAD]);
+    assert_sound(among(1, 5, THREADS), &[LATE_REFUSED, ASKED_AGAIN, OWN_MARK]);
 }
 
 #[test]
-fn another_regions_tick_will_not_do_for_regions_are_not_level() {
-    for flaw in [Flaw::SinceFromAnyRegion, Flaw::SinceFromSource] {
+fn only_a_tick_of_the_entitys_own_history_will_do_for_regions_are_not_level() {
+    for flaw in [Flaw::TickOfAnyRegion, Flaw::TickBeforeArrival] {
         assert_sound(Order { flaw: Some(flaw), ..among(1, 5, TWO_SETS) }, &[LATE_REFUSED]);
         refute(among(2, 5, TWO_SETS), flaw, NEVER_UNDONE);
     }
 }
 
 #[test]
-fn the_clock_will_not_do_for_an_outage_takes_it_back() {
-    for flaw in [Flaw::SinceFromClock, Flaw::AgeByClock] {
-        let model = Order { clock: Clock::RunsAhead, ..among(2, 6, THINKS_AGAIN) };
-        assert_sound(Order { flaw: Some(flaw), ..model }, &[LATE_REFUSED]);
-        refute(Order { clock: Clock::IsSetBack, ..model }, flaw, NEVER_UNDONE);
+fn what_has_no_marks_must_count_as_written() {
+    refute(among(2, 5, TWO_SETS), Flaw::ArrivalIsNoWrite, NEVER_UNDONE);
+    refute(among(1, 5, UNMARKED), Flaw::UnmarkedIsUnwritten, NEVER_UNDONE);
+    for flaw in [Flaw::BindsWhatWasFreed, Flaw::ForgottenIsUnwritten] {
+        refute(among(1, 6, REVIVAL), flaw, NEVER_UNDONE);
     }
-}
-
-#[test]
-fn marks_must_cross_ride_and_outlast_a_removal() {
-    refute(among(2, 5, TWO_SETS), Flaw::BorderDropsMarks, NEVER_UNDONE);
-    refute(among(2, 5, TWO_SETS), Flaw::RiderDropsMarks, NEVER_UNDONE);
-    for flaw in [Flaw::RemovalDropsMarks, Flaw::KeyComesHomeEarly, Flaw::ForgottenIsUnwritten] {
-        refute(among(2, 5, REVIVAL), flaw, NEVER_UNDONE);
-    }
-    refute(among(2, 5, REVIVAL), Flaw::BindingDropsMarks, NEVER_UNDONE);
-    refute(among(2, 5, REVIVAL), Flaw::BornEarly, NEVER_UNDONE);
+    refute(among(1, 5, RETURN), Flaw::AnyReportCreates, NEVER_UNDONE);
 }
 
 #[test]
@@ -92,18 +82,16 @@ fn every_write_leaves_a_mark_that_a_removal_heeds() {
 }
 
 #[test]
-fn only_a_checked_write_of_the_same_caller_and_no_later_generation_is_exempt() {
+fn only_a_checked_write_of_the_same_writer_is_exempt() {
     refute(among(1, 5, SUCCESSOR), Flaw::ExemptsGateway, NEVER_UNDONE);
-    refute(among(1, 5, GOES_ON), Flaw::KeepsGeneration, NEVER_UNDONE);
-    refute(among(1, 5, THREADS), Flaw::AsksAgainInOldGeneration, NEVER_UNDONE);
+    refute(among(1, 5, GOES_ON), Flaw::KeepsItsName, NEVER_UNDONE);
+    refute(among(1, 5, THREADS), Flaw::AsksAgainUnderOldName, NEVER_UNDONE);
     refute(among(1, 5, BOARDING), Flaw::UseSignsItsMark, NEVER_UNDONE);
 }
 
 #[test]
-fn only_a_caller_that_was_refused_asks_again() {
-    refute(among(1, 5, TWO_SETS), Flaw::GatewayAsksAgain, NEVER_UNDONE);
-    refute(among(1, 5, TWO_SETS), Flaw::AsksAgainAfterUnknown, ONCE);
-    refute(among(1, 5, BATCH), Flaw::BatchGoesOn, IN_ORDER);
+fn a_write_is_asked_for_again_only_for_a_caller_that_has_been_heard_from() {
+    refute(among(1, 5, TWO_SETS), Flaw::GatewayAsksUnheard, NEVER_UNDONE);
     refute(among(1, 5, TAGS), Flaw::RetagsUnread, NO_TAG_LOST);
 }
 

@@ -52,7 +52,8 @@ async fn a_stream_is_given_up_when_its_caller_hangs_up_and_not_before() {
     let open = crate::commands::tests::call(&gateway);
     let call = Arc::clone(&open);
     let replies = begin(gateway, open, stream::pending()).await.unwrap();
-    let refusal = || call.start::<()>(|_, _| Err(baton_client::Error::Backlog)).unwrap_err().code;
+    let refusal =
+        || call.start::<()>(|_, _, _| Err(baton_client::Error::Backlog)).unwrap_err().code;
     assert_eq!(refusal(), Code::Exhausted);
     drop(replies);
     assert_eq!(refusal(), Code::Expired);

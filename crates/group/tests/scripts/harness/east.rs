@@ -8,7 +8,7 @@ pub fn notice(height: u32, start: Cursor, bytes: usize) -> CrewSlice {
         let mut entity = Entity::still(Kind::Person, AgencyId(0), Point { x: 0, y: 0 });
         entity.id = EntityId::new(FAR, height * 10_000 + serial);
         entity.attributes = vec![0; bytes.min(4_000)][..].into();
-        Release { traveller: Resident { entity, dedup_counters: Vec::new() }, riders: Vec::new() }
+        Release { traveller: Resident::from(entity), riders: Vec::new() }
     };
     let releases = (0..=bytes as u32 / 4_000).map(release).collect();
     let batch = Hashed::new(Batch { tick: Tick(height), releases, ..Batch::default() });
