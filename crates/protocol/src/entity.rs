@@ -214,10 +214,13 @@ impl Motion {
         Self { from: at, velocity: Velocity::default(), since, until: Tick::NEVER, leg: 0 }
     }
 
+    #[inline]
     pub fn position(&self, tick: Tick, tick_hz: u32) -> Point {
-        let ticks = i64::from(tick.min(self.until).since(self.since));
+        let ticks = u64::from(tick.min(self.until).since(self.since));
         let along = |from: i32, speed: i32| {
-            let moved = i64::from(speed) * ticks / i64::from(tick_hz);
+            // A signed division would branch on the direction, which the processor cannot foresee.
+            let distance = u64::from(speed.unsigned_abs()) * ticks / u64::from(tick_hz);
+            let moved = distance as i64 * i64::from(speed.signum());
             moved.saturating_add(from.into()).clamp(i32::MIN.into(), i32::MAX.into()) as i32
         };
         Point { x: along(self.from.x, self.velocity.x), y: along(self.from.y, self.velocity.y) }
@@ -252,4 +255,23 @@ pub enum Status {
     },
     /// It is wherever this vehicle is.
     Aboard(EntityId),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_position_rounds_towards_the_start_and_stops_at_the_ends_of_the_numbers() {
+        let numbers = [i32::MIN, -2_001, -19, -1, 0, 1, 19, 2_001, i32::MAX];
+        for (from, speed) in numbers.into_iter().flat_map(|it| numbers.map(|speed| (it, speed))) {
+            for (ticks, tick_hz) in [(0, 20), (1, 20), (7, 3), (u32::MAX, 1), (u32::MAX, 60)] {
+                let velocity = Velocity { x: speed, y: 0 };
+                let motion = Motion { velocity, ..Motion::still(Point { x: from, y: 0 }, Tick(0)) };
+                let moved = i128::from(speed) * i128::from(ticks) / i128::from(tick_hz);
+                let x = (i128::from(from) + moved).clamp(i32::MIN.into(), i32::MAX.into()) as i32;
+                assert_eq!(motion.position(Tick(ticks), tick_hz), Point { x, y: 0 });
+            }
+        }
+    }
 }

@@ -11,6 +11,7 @@ use baton_protocol::{Entity, Tick, prefetch};
 use super::EntityRecord;
 
 const PAGE_RECORDS: usize = u128::BITS as usize;
+const RECORDS_AHEAD: usize = 16;
 
 type Records = Box<[Option<EntityRecord>]>;
 
@@ -136,8 +137,11 @@ impl Slab {
             Page::Empty => {}
             Page::Own(records) => {
                 // The processor would fetch too few ahead by itself.
-                records.iter().for_each(prefetch);
-                records.iter().flatten().for_each(|it| visit(&it.entity));
+                prefetch(&records[..RECORDS_AHEAD]);
+                for (line, record) in records.iter().enumerate() {
+                    records.get(line + RECORDS_AHEAD).into_iter().for_each(prefetch);
+                    record.iter().for_each(|it| visit(&it.entity));
+                }
             }
             Page::Shared(shared) => (0..PAGE_RECORDS)
                 .filter_map(|line| shared.get(line))
