@@ -204,6 +204,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [earlier-figures](earlier-figures.md): all that was measured before links had a size, the whole exercise included.
 - [figures-of-older-code](figures-of-older-code.md): the last figures for real links, recordings and the gateway.
 - [cores](cores.md): where the servers' CPU goes, and which savings were kept.
+- [cold-misses](cold-misses.md): twelve small savings that take a twentieth off a server, why little is done twice, and what stands in the way of more.
 - [page-faults](page-faults.md): huge pages and a second's delay in freeing memory, which spare a crowd's server 1,100 page faults a tick, and why the code gave only 2%.
 - [group-cost](group-cost.md): building ahead on checkpoints, one record for a group's certificate, and why a server still takes three times its roofline.
 - [cold-code](cold-code.md): small savings, seven trials within one run, and the profile-guided build that beat them all.
