@@ -44,6 +44,9 @@ Three worlds ran side by side on 32 cores, and all were slow for their first 25 
 With the new build the calm was 35 to 70 ms, so the worst second of the lie was 1.2 to 2 times the calm. The worst second of a world with no fault, beside them, was 73 to 113 ms.
 With no fault, the old build's p99 rose from about 80 ms to between 258 and 568 at each renewal, in all three runs. The new one's showed nothing in two. In the third it had two late seconds, seven seconds apart, while the host was taking its cores.
 
+On ten quiet cores, with 96 servers and the offers and the proofs' new route alone, the calm median was 36 ms, the lie's worst second 40, and the longest stall 237. With no fault the p99 stayed between 49 and 79 ms after its third second.
+In one more such run the lie's worst second was 88 against 62. Four runs on a machine that other work had filled were late at no fixed times, by up to seconds.
+
 The changes were timed only together, and not at full size. What the surveys save was not measured.
 
 ## What it costs
