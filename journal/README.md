@@ -37,6 +37,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [two-heights](two-heights.md): replicas prevote the next height too, so that a late group catches up.
 - [previews](previews.md): a client gets a block as a replica votes for it, and puts its certificate together from the precommits.
 - [packets](packets.md): a hop is saved only where it is awaited, and only by a group that is on time.
+- [quiet-links](quiet-links.md): idle links rest, refused dials take turns, and frames leave before a sync is handed over.
 - [runs](runs.md): a gateway loads old blocks 64 at a time, under one certificate.
 - [rehearsal](rehearsal.md): the whole exercise with reports, recorders and gateways, and the judge's memory.
 - [whole-exercise](whole-exercise.md): 800 servers at twelve sites on capped links, and what stops them.
