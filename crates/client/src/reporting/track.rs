@@ -419,6 +419,13 @@ impl Track {
         {
             return wait;
         }
+        // Another client may have removed the key since its home called it free. The row that has bound it
+        // is newer than that, but may yet be given up, and an older one must not make the entity then.
+        if let (RowReply::Bound { revives_from, .. }, Standing::Reserved(_)) =
+            (reply, self.standing)
+        {
+            self.reach(removal_before(revives_from), (None, None), on.batches);
+        }
         match (reply, self.standing) {
             (RowReply::Busy, _) => return Next::WaitItsTurn,
             (RowReply::Rejected(Rejection::OverQuota), Standing::Reserved(_))

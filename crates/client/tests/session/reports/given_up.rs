@@ -246,3 +246,25 @@ fn the_end_of_a_vehicle_that_is_given_up_does_not_undo_a_later_boarding() {
         assert_eq!(bench.owners().len(), 1 + usize::from(has_boarded), "by key: {is_by_key}");
     }
 }
+
+/// Simulator seed 1000000000004050291. The newer report binds the key, and is then given up.
+#[test]
+fn a_report_from_before_another_clients_removal_makes_no_entity_in_the_place_of_a_newer_one() {
+    for after_ms in (0..600).step_by(25) {
+        let (mut bench, key) = (bench(), key_at_home_in(EAST));
+        let (old, new) = (bench.tick().minus(10), bench.tick());
+        bench.group(WEST).holds_lists_ms = 400;
+        bench.begin_report(US, vec![parked(&key, 10, old)], 0);
+        let newer = bench.begin_report(US, vec![parked(&key, 10, new)], 0);
+        bench.run_ms(300);
+        let (key, revives_from) = (spawn(&key, 0).key.digest(), old.plus(5));
+        let steps = vec![KeyStep::Unbind { key, id: None, revives_from }];
+        bench.interfere(EAST, Order::Bulletin(EAST, Bulletin { steps, reports: vec![] }.into()));
+        bench.group(EAST).holds_lists_ms = 150;
+        bench.run_ms(after_ms);
+        bench.ask(|session, now| session.abandon_rows(now, [newer]));
+        bench.run_ticks(100);
+        let is_stale = |(_, event)| matches!(event, Event::Reported(it) if it.fix.tick == old);
+        assert!(!bench.groups[WEST.index()].events().any(is_stale), "after {after_ms} ms");
+    }
+}
