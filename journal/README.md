@@ -83,6 +83,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [link-or-lateness](link-or-lateness.md): the rhythm of settlements tells a full link from a late group.
 - [sketches](sketches.md): executing a heavy block beside its leader, in slices.
 - [crowds-first](crowds-first.md): a crowd's servers raise their priority on a full machine, and what time slices gave.
+- [head-start](head-start.md): a late group keeps its previews, and begins each tick earlier by what its queues usually add.
 - [late-strides](late-strides.md): fewer blocks in a late group, which was tried and taken out.
 - [heavy-blocks](heavy-blocks.md): where a crowd of 120,000 a second spends its time.
 - [cheap-crossings](cheap-crossings.md): what a crossing and a hold cost a region, and how far that is from the roofline.

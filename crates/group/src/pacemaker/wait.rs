@@ -9,7 +9,9 @@ use super::{
     watch::LeaderWatch,
 };
 use crate::{
-    tuning::{FIRST_PATIENT_ROUND, RECOVERING, WANT_AFTER, awaited_bytes_max, carrying},
+    tuning::{
+        DELAYS_OF_CREDIT, FIRST_PATIENT_ROUND, RECOVERING, WANT_AFTER, awaited_bytes_max, carrying,
+    },
     turn::Turn,
 };
 
@@ -111,7 +113,10 @@ impl ProposalWait {
         let awaits_block = state.is_undecided() && !(is_checked && is_block_due_soon(turn, state));
         // Slow votes are worth a probe too, since they make the next block old when it comes.
         let for_votes = if awaits_block { Duration::ZERO } else { turn.timeouts.echo() };
-        let overdue = expected + for_votes + turn.timeouts.jitter();
+        // What queues usually add is no news. But the credit must still leave time for the echoes.
+        let spare = (DELAYS_OF_CREDIT * turn.timeouts.delay()).saturating_sub(turn.timeouts.echo());
+        let usual = turn.timeouts.head_start().min(spare);
+        let overdue = expected + for_votes + usual + turn.timeouts.jitter();
         if self.patience.probed != Some(round) && turn.timer.wait_until(overdue) {
             self.patience.probed = Some(round);
             watch.probes.send_unless_awaited(turn);

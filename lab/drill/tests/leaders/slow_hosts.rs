@@ -1,14 +1,17 @@
 //! Groups whose messages wait in queues, and some of whose hosts keep taking their cores away.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_drill::{faults::LieOrder, scenario::Lie};
-use baton_group::Path;
+use baton_group::{Envelope, Message, Path};
 use baton_protocol::{testing::Fixture, *};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::net::{Host, Net, TICK, default_quotas, padding};
+use crate::{
+    meddler::{AT_ONCE, meddle, open},
+    net::{Host, Net, TICK, default_quotas, padding},
+};
 
 const REGION: RegionId = RegionId(0);
 const MS: Duration = Duration::from_millis(1);
@@ -110,6 +113,20 @@ fn a_group_whose_messages_wait_in_queues_still_commits_a_hop_after_its_ticks_are
     let took = |path| (0..4).map(|server| group.net.took(server, path)).sum::<u64>();
     assert_eq!([Path::RoundFailed, Path::LeaderCensored].map(took), [0, 0]);
     assert!(took(Path::InputForwarded) < 20, "commands that race an early block are forwarded");
+}
+
+#[test]
+fn the_usual_queues_are_not_probed_at_every_few_heights() {
+    let (mut group, probes) = (Group::new(0, 60, &[]), Rc::new(Cell::new(0)));
+    let counter = probes.clone();
+    let says = move |_, to, it: &Envelope| {
+        let is_probe = to == ServerId(0) && matches!(it.message, Message::Probe(_));
+        counter.set(counter.get() + u32::from(is_probe));
+        AT_ONCE
+    };
+    meddle(&mut group.net, 3, open(), Box::new(says));
+    group.run_ticks(300);
+    assert!(probes.get() < 15, "it has probed {} times", probes.get());
 }
 
 #[test]
