@@ -65,6 +65,7 @@ mod session;
 mod snapshot;
 mod spelling;
 mod status;
+mod strain;
 mod submit;
 mod ticket;
 mod tuning;

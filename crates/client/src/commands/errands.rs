@@ -1,16 +1,17 @@
 //! All the unanswered commands, and what blocks, searches and time do to them.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, hint::black_box};
 
 use baton_protocol::{
-    AgencyId, ClientId, Command, CommandId, Commands, EntityId, Hashed, Moment, Now, Obstacle,
-    Outcome, RegionId, Rejection, Tick, World, WriterId,
+    AgencyId, ClientId, Command, CommandId, Commands, EntityId, Hashed, Moment, Notice, Now,
+    Obstacle, Outcome, RegionId, Rejection, Tick, World, WriterId, prefetch,
 };
 use rustc_hash::FxHashMap;
 
 use super::{
     Key, Target,
     agenda::{Agenda, Turn},
+    cadence::Mailing,
     errand::Errand,
     outbox::Load,
     places::{Basis, Place, Places},
@@ -57,6 +58,16 @@ impl Errands {
 
     pub fn of(&self, id: CommandId) -> Option<(Target, &Errand)> {
         self.queued.get(&id).map(|key| (key.target, &self.errands[key]))
+    }
+
+    pub fn prefetch(&self, notice: &Notice) {
+        match *notice {
+            Notice::Released { id, .. } | Notice::Here(id) => _ = black_box(self.places.get(id)),
+            Notice::Answered { command, .. } if command.client == self.client => {
+                self.of(command).inspect(|(_, errand)| prefetch(*errand));
+            }
+            _ => {}
+        }
     }
 
     pub fn queue_of(&mut self, id: CommandId) -> Option<&mut Queue> {
@@ -491,7 +502,7 @@ impl Errands {
     /// Makes this send's lists, as long as their windows allow.
     pub fn load(
         &mut self,
-        (now, present, ticks): (Now, Present, (Tick, Tick)),
+        (now, present, (mailing, last)): (Now, Present, (Mailing, Tick)),
         servers: &mut Servers,
         feeds: &mut Feeds,
         (locator, roll_call): (&mut Locator, &RollCall),
@@ -499,13 +510,20 @@ impl Errands {
         let (world, mut lists, mut line) = (servers.world().clone(), Vec::new(), None);
         while let Some(next @ (agency, region)) = self.agenda.line_after(line) {
             line = Some(next);
+            // A backlog fills its lists anyway, and would only drain more slowly.
+            if !mailing.is_for(world.edition().group(region))
+                && self.watches.window(region, agency).is_some_and(|it| !it.was_filled)
+            {
+                continue;
+            }
             servers.want_group(now, region);
             let is_visit = self.agenda.in_line(next).all(|key| self.errands[&key].is_visit);
             let read = if is_visit { RegionWatches::open } else { RegionWatches::keep };
             read(&mut self.watches, region, Tick(0), present, feeds);
             self.note_stall(next, self.watches.is_stalled(region, present));
-            let dates =
-                self.watches.dates(region, ticks, present, || roll_call.vouched(region, &world));
+            let dates = self
+                .watches
+                .dates(region, (mailing.aim, last), present, || roll_call.vouched(region, &world));
             let Some(dates) = dates.filter(|_| servers.reaches_group(now, region)) else {
                 continue;
             };
@@ -531,6 +549,8 @@ impl Errands {
                 served.push(key);
             }
             served.into_iter().for_each(|key| _ = self.stir(key));
+            self.watches.window_mut(region, agency).expect("it is open").was_filled =
+                load.is_full();
             if !load.list.is_empty() {
                 let (client, tick, list) = (self.client, dates.list, load.list);
                 let list = Commands { region, agency, client, tick, list };

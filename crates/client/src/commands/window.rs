@@ -93,6 +93,8 @@ pub(super) struct Window {
     one_at_a_time: u32,
     /// The newest tick that answered one of its lists, or in which the agency's budget was used up.
     pub progress: Tick,
+    /// Whether commands may have been left out of its last list for want of room.
+    pub was_filled: bool,
 }
 
 impl Window {

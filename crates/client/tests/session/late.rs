@@ -1,11 +1,14 @@
 //! A client that is short of CPU does not blame its servers for that, and so adds nothing to its own work.
 
+use std::time::Duration;
+
 use baton_client::*;
 use baton_protocol::*;
 
 use crate::{
     commands::{TRUCK, parked},
     fake::*,
+    one_copy::lists,
 };
 
 fn reading() -> (Bench, Ticket) {
@@ -39,6 +42,29 @@ fn a_client_that_stays_late_still_leaves_a_replica_that_withholds() {
         bench.set(bench.sources(WEST)[0], Conduct::Withhold);
         bench.run_until(|bench| bench.blocks(reader).count() > 200);
     }
+}
+
+/// The lists that 40 ticks' commands take, so many in each, if the client is idle for this part of the time.
+fn lists_when_idle(percent: u64, per_tick: usize) -> usize {
+    let (mut bench, mut ids) = (parked(), Vec::new());
+    for tick in 0..80 {
+        if tick == 40 {
+            bench.requests.clear();
+        }
+        let idle = Duration::from_micros(500 * percent);
+        bench.ask(|session, now| session.note_idle(now.steady, idle));
+        ids.extend(bench.pester(per_tick, 1));
+    }
+    let lists = lists(&bench).len();
+    bench.finish();
+    bench.assert_applied(&ids);
+    lists
+}
+
+#[test]
+fn a_strained_client_with_many_commands_sends_them_in_fewer_lists() {
+    let lists = [(80, 260), (10, 260), (10, 1)].map(|it| lists_when_idle(it.0, it.1));
+    assert_eq!(lists, [40, 13, 40]);
 }
 
 #[test]
