@@ -1,6 +1,6 @@
 # R3608. A recorder that is short of CPU starves some regions
 
-**State:** open
+**State:** fixed
 
 **Found by.** A tester of faults and recovery at full size, on real processes.
 
@@ -8,6 +8,13 @@
 
 **Cause.** By reading, each region's subscription runs at its own pace, and nothing prefers the one that is furthest behind. Regions that have passed `--until` are still read and written.
 
-**Proposed fix.** Pause the regions that are far ahead of the slowest, and unsubscribe from each at `--until`.
+**Fix.** All regions are read up to one *horizon* (`record/horizon.rs`). While the recorder is short of CPU, that is 2 to 4 s beyond its slowest running region, or up to an eighth of that region's lag.
+With time to spare it is as far beyond the furthest, so a halted region or a liar holds no other back for long. It never passes `--until`, unless a region begins later than that.
+A pause would have wasted the blocks on their way, so a stream has a last tick instead (`Session::read_until`), at which its window ends.
 
-**Tests.** None. It is a matter of speed on a starved process, which a test on a busy machine cannot judge.
+With 46% of the CPU that it needed, the tester's recorder then moved its slowest region at 52% of real time. That is one run. Another could not tell, since its machine was too busy for the control.
+
+**Cost.** The quick regions of a starved recorder are now as late as the slow ones. If it has no name, the servers may trim ticks of those that it used to get.
+
+**Tests.** `a_recorder_that_is_short_of_time_spends_it_on_the_slowest_region`, `a_region_that_is_slow_by_itself_does_not_hold_the_others_back` and `a_stream_waits_at_its_last_tick_with_hardly_a_block_wasted_and_goes_on_from_there`.
+They test the new parts in made-up time. No test starves a real recorder.

@@ -76,6 +76,10 @@ impl Feeds {
         }
     }
 
+    pub fn read_until(&mut self, region: RegionId, owner: Owner, last: Tick) {
+        self.of(region).into_iter().for_each(|feed| feed.read_until(owner, last));
+    }
+
     /// Says whether the region's answers are worth races and previews. They are, unless it is only visited.
     pub fn hurry(&mut self, region: RegionId, is_hurried: bool) {
         self.of(region).into_iter().for_each(|feed| feed.are_answers_hurried = is_hurried);

@@ -1,6 +1,7 @@
 //! `baton record`.
 
 mod checkpoint_queue;
+mod horizon;
 mod lanes;
 mod metrics;
 mod naming;

@@ -10,6 +10,14 @@ use baton_protocol::*;
 use super::{pace::Pace, streams::Streams};
 use crate::{connection::Connection, servers::Servers};
 
+/// What a region's readers need between them.
+#[derive(Clone, Copy)]
+pub(super) struct Needs {
+    pub is_whole: bool,
+    /// For now, none wants a later tick.
+    pub last: Tick,
+}
+
 /// See [`Request::Window`].
 struct Window {
     /// The tick that the replica sends next.
@@ -26,6 +34,7 @@ pub(super) struct Source {
     asked: Option<Connection>,
     /// Whether that was for whole blocks.
     is_whole: bool,
+    last: Tick,
     /// Set while it is asked for only the block that holds this tick.
     awaited: Option<Tick>,
     /// Set if it is asked for a backlog.
@@ -37,7 +46,7 @@ impl Source {
     pub fn open(server: ServerId, region: RegionId, servers: &mut Servers) -> Self {
         servers.add_load(server, 1);
         let (asked, awaited, window, pace) = Default::default();
-        Self { server, region, asked, is_whole: true, awaited, window, pace }
+        Self { server, region, asked, is_whole: true, last: Tick::NEVER, awaited, window, pace }
     }
 
     /// Opens a replica that may take this one's place. It is asked for the rest only once the next block
@@ -55,10 +64,11 @@ impl Source {
         &mut self,
         now: Now,
         from: Option<Tick>,
-        is_whole: bool,
+        Needs { is_whole, last }: Needs,
         streams: &mut Streams,
         servers: &mut Servers,
     ) {
+        self.last = last;
         if mem::replace(&mut self.is_whole, is_whole) != is_whole && self.awaited.is_none() {
             self.renew();
         }
@@ -73,7 +83,12 @@ impl Source {
             let present = servers.schedule().tick_at(now.unix_us);
             let allowed = self.pace.window(now, servers);
             let backlog = from.filter(|from| awaited.is_none() && from.plus(allowed) < present);
-            self.window = backlog.map(|next| Window { next, heard: 0, allowed, heard_at: None });
+            self.window = backlog.map(|next| Window {
+                next,
+                heard: 0,
+                allowed: allowed.min(blocks_to(last, next)),
+                heard_at: None,
+            });
             self.tell_window(servers);
         }
     }
@@ -98,8 +113,10 @@ impl Source {
         self.pace.on_block(now.steady, now.steady - before);
         let size = self.pace.window(now, servers);
         // It is moved on by a quarter at a time, so that there are few requests.
-        if window.allowed.saturating_sub(window.heard) <= size - size / 4 {
-            window.allowed = window.heard.saturating_add(size);
+        let (left, wanted) =
+            (window.allowed.saturating_sub(window.heard), blocks_to(self.last, window.next));
+        if left <= size - size / 4 && left < wanted {
+            window.allowed = window.heard.saturating_add(size.min(wanted));
             self.tell_window(servers);
         }
     }
@@ -119,4 +136,10 @@ impl Source {
         servers.add_load(self.server, -1);
         servers.send(self.server, &Request::Unsubscribe { region: self.region });
     }
+}
+
+/// The most blocks that it takes from tick `next` to `last`. It is at least one, since a reader may yet want more, and
+/// only a block moves a window on.
+fn blocks_to(last: Tick, next: Tick) -> u32 {
+    last.since(next).saturating_add(1)
 }

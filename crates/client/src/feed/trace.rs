@@ -7,7 +7,10 @@ use std::{collections::BTreeSet, ops::Range};
 
 use baton_protocol::*;
 
-use super::{source::Source, streams::Streams};
+use super::{
+    source::{Needs, Source},
+    streams::Streams,
+};
 use crate::{
     servers::Servers,
     tuning::{TRACE_AFTER, TRACE_AGAIN_AFTER, TRACE_LAP, TRACE_SPEEDUP, TRACED_MAX},
@@ -127,7 +130,8 @@ impl Tracer {
     /// Sends the request, if it has not gone yet. Summaries have the headers.
     pub fn ask(&mut self, now: Now, streams: &mut Streams, servers: &mut Servers) {
         if let Some(Trace { source, chain, .. }) = &mut self.trace {
-            source.ask(now, Some(chain.ticks.end), false, streams, servers);
+            let needs = Needs { is_whole: false, last: Tick::NEVER };
+            source.ask(now, Some(chain.ticks.end), needs, streams, servers);
         }
     }
 

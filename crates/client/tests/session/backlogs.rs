@@ -22,6 +22,20 @@ fn worst_lag_ms(bench: &Bench, reader: Ticket) -> u64 {
     bench.blocks(reader).map(|(_, lag)| lag).max().unwrap_or(u64::MAX)
 }
 
+#[test]
+fn a_stream_waits_at_its_last_tick_with_hardly_a_block_wasted_and_goes_on_from_there() {
+    let mut bench = with_history(1_000);
+    let reader = bench.subscribe(WEST, 1);
+    for (last, round) in [100, 300, 301, 900].into_iter().zip(1..) {
+        bench.ask(|session, _| session.read_until(reader, Tick(last)));
+        bench.run_ms(5_000);
+        let ticks = bench.blocks(reader).map(|(block, _)| block.header().last_tick.0);
+        assert!(ticks.eq(1..=last));
+        let sent: usize = bench.servers.iter().map(|it| it.blocks_sent).sum();
+        assert!(sent <= last as usize + round, "{sent} blocks were sent for {last}");
+    }
+}
+
 /// The liar says how far it is, and sends no block. Only one replica has the history and sends it.
 #[test]
 fn a_liar_and_a_replica_that_lacks_the_history_cannot_pass_a_reader_to_and_fro() {

@@ -98,6 +98,10 @@ impl Lanes {
         (lane, lane.map_or(main, |it| &mut self.all[it].session))
     }
 
+    pub fn is_any_strained(&self) -> bool {
+        self.all.iter().any(|lane| lane.session.is_strained())
+    }
+
     /// Runs every session until this moment, or the main one for one turn if it is alone. Returns their
     /// news. By then the main session knows every amendment with which that was verified.
     pub fn turn(

@@ -20,6 +20,7 @@ use baton_transport::{Endpoint, now};
 
 use super::{
     checkpoint_queue::{CheckpointQueue, Download},
+    horizon::{self, Field},
     lanes::{LaneTicket, Lanes},
     metrics::Metrics,
     naming::Naming,
@@ -35,6 +36,8 @@ const GLANCE: Duration = Duration::from_millis(50);
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 /// In between, the open parts show how far it has got.
 const SAVE_PLACE_EVERY: Duration = Duration::from_secs(60);
+/// The least by which other regions may be ahead of the slowest, in seconds of play.
+const LEAD_SECONDS: u32 = 4;
 const HURRY_EVERY: Duration = Duration::from_millis(250);
 const SURVEY_EVERY: Duration = Duration::from_secs(5);
 const SURVEY_TIME: Duration = Duration::from_secs(2);
@@ -107,6 +110,8 @@ pub struct RecordingClient {
     next_sync: Moment,
     next_hurry: Moment,
     next_save: Moment,
+    /// No region is read beyond it for now.
+    horizon: Tick,
     until: Tick,
     patience: Duration,
 }
@@ -182,6 +187,7 @@ impl RecordingClient {
             next_sync: start,
             next_hurry: start,
             next_save: start + SAVE_PLACE_EVERY,
+            horizon: Tick(0),
             until,
             patience,
         };
@@ -308,6 +314,7 @@ impl RecordingClient {
         self.begin()?;
         self.date_pause(moment);
         news.into_iter().try_for_each(|(lane, news)| self.on_news(lane, news))?;
+        self.move_horizon(moment);
         let seeking = self.tracks.values().filter(|it| it.is_seeking()).count();
         while let Some((region, tick)) = self.checkpoints.pop(seeking) {
             let (lane, session) = self.lanes.reader_of(region, &mut self.session);
@@ -315,6 +322,31 @@ impl RecordingClient {
             self.downloads.insert((lane, ticket), (region, tick));
         }
         Ok(())
+    }
+
+    fn move_horizon(&mut self, moment: Moment) {
+        let due = self.session.time(now()).tick;
+        let places = || self.tracks.values().filter_map(|it| Some((it, it.reached()?)));
+        let Some(furthest) = places().map(|(_, place)| place).max() else { return };
+        let running = places().filter(|(track, _)| track.is_fed(moment, self.horizon));
+        let slowest = running.map(|(_, place)| place).min().unwrap_or(furthest);
+        let speed = (self.session.schedule().speed_at(slowest).as_f64() as u32).max(1);
+        let lead = LEAD_SECONDS * self.session.world().tick_hz() * speed;
+        let is_strained = self.session.is_strained() || self.lanes.is_any_strained();
+        // If one begins after `--until`, all go on until they have a tick in common.
+        let starts = places().map(|(track, place)| track.ticks.map_or(place, |it| it.start).next());
+        let end = starts.fold(self.until, Tick::max);
+        let horizon =
+            horizon::next(self.horizon, Field { slowest, furthest }, is_strained, (due, lead));
+        if horizon.min(end) > self.horizon {
+            self.horizon = horizon.min(end);
+            for ((_, ticket), region) in &self.requests {
+                self.lanes
+                    .reader_of(*region, &mut self.session)
+                    .1
+                    .read_until(*ticket, self.horizon);
+            }
+        }
     }
 
     fn mind_name(&mut self) -> Result<()> {
@@ -604,7 +636,9 @@ impl RecordingClient {
             Stage::Archived => return Ok(()),
             _ => session.subscribe(region, track.reached().map(Tick::next)),
         };
-        self.requests.insert((lane, ticket?), region);
+        let ticket = ticket?;
+        session.read_until(ticket, self.horizon);
+        self.requests.insert((lane, ticket), region);
         Ok(())
     }
 
@@ -717,7 +751,7 @@ impl RecordingClient {
         let (mut silent, due) = (Vec::new(), self.session.time(now()).tick);
         for (region, track) in &mut self.tracks {
             // A region that has every tick that is due is paused, and not silent.
-            if track.reached() >= Some(due) || track.is_archived() {
+            if track.reached() >= Some(due.min(self.horizon)) || track.is_archived() {
                 track.noted = moment;
             }
             if moment - track.noted >= self.patience {

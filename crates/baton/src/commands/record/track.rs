@@ -110,6 +110,14 @@ impl Track {
         (now - self.last_block >= HALTED_AFTER || is_late) && (self.offered..due).contains(&place)
     }
 
+    /// Whether blocks come, as far as they are asked for.
+    pub fn is_fed(&self, now: Moment, horizon: Tick) -> bool {
+        let is_asked = !self.is_seeking() && !self.is_archived();
+        is_asked
+            && (now - self.last_block < HALTED_AFTER
+                || self.reached() < Some(self.offered.min(horizon)))
+    }
+
     pub fn reached(&self) -> Option<Tick> {
         match self.stage {
             Stage::Holding(tick, _) => Some(tick),
