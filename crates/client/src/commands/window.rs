@@ -163,6 +163,14 @@ impl Window {
         });
     }
 
+    /// Notes that the lists of the send for `aim` left too late for any tick before `reached`. The client's own delay
+    /// is no wait in the region, and a smaller window would not shorten it.
+    pub fn on_left_late(&mut self, aim: Tick, reached: Tick) {
+        for flight in self.flights.iter_mut().filter(|it| it.aim == Some(aim)) {
+            flight.expected = flight.expected.plus(reached.since(aim));
+        }
+    }
+
     /// Notes an answer to one of our commands.
     ///
     /// Returns the list's aim, if the answer shows whether it left in time for that. Leaving earlier
@@ -258,4 +266,42 @@ impl Window {
 /// not full takes one more list however long, so a tiny one is no reason to cut a list short.
 fn most(mempool_bytes: usize) -> usize {
     (mempool_bytes / 4).max(2 * LONE_LIST_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::testing::Fixture;
+
+    use super::*;
+
+    /// The window after twenty full lists. Each leaves so many ticks late, and then waits so many.
+    fn bytes_after(own_delay: u32, wait: u32) -> usize {
+        let fixture = Fixture::grid(1, 1, 1);
+        let mut window = Window::new(&fixture.world);
+        window.fit([Quotas::DEFAULT].iter());
+        for aim in (1..=20).map(|it| Tick(50 * it)) {
+            let (valid_from, valid_until) = (aim, aim.plus(50));
+            let order = Order::Entity(EntityId(0), Action::Retire);
+            let command = Command { number: 1, after: None, valid_from, valid_until, order };
+            let list = vec![command.clone(); window.list_bytes() / encoded_len(&command) + 1];
+            let (region, agency, client) = (RegionId(0), AgencyId(0), ClientId(1));
+            let commands = Hashed::new(Commands { region, agency, client, tick: aim, list });
+            let seal =
+                Seal::all(&fixture.agency_keys[0], fixture.world.id(), 1, &[commands.hash()])
+                    .remove(0);
+            window.on_sent(Moment(0), aim, 0, SignedCommands { commands, seal });
+            window.on_left_late(aim, aim.plus(own_delay));
+            let answered = aim.plus(own_delay + wait);
+            window.on_answer(1, answered);
+            window.take_spent(answered, |_| 0);
+        }
+        window.bytes
+    }
+
+    #[test]
+    fn a_window_goes_by_the_wait_in_its_region_and_not_by_the_clients_own_delay() {
+        assert_eq!(bytes_after(6, 0), most(2 << 20));
+        assert_eq!(bytes_after(6, 6), bytes_after(0, 6));
+        assert!(bytes_after(0, 6) < 50_000);
+    }
 }
