@@ -30,6 +30,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [command-tail](command-tail.md): commands are late when the client's thread is short of a core, and what a backlog used to add to its work.
 - [late-clients](late-clients.md): why clients were seconds late at full size, and what a client that is short of CPU does now.
 - [late-writers](late-writers.md): what a commander or feeder that is short of CPU did needlessly, and why clients close idle links.
+- [reading-first](reading-first.md): why a commander with half the CPU that it wants fell ever further behind, and what a blackout's slowest commands wait for.
 - [chase](chase.md): one rule for catching an entity that keeps crossing failed the simulator, so answers now prove the moves that notices miss.
 - [consensus-library](consensus-library.md): consensus is Malachite's Tendermint driver, because it leaves signing, IO and timers to us.
 - [ahead-of-the-tick](ahead-of-the-tick.md): a group agrees before a tick is due, and holds only its precommits until then.

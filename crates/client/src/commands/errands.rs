@@ -28,7 +28,7 @@ use crate::{
     locate::{Lead, Locator, Reach, Seeker},
     present::RollCall,
     servers::Servers,
-    tuning::REVIEW_SENDS,
+    tuning::{PREFETCHED_TOGETHER, REVIEW_SENDS},
 };
 
 pub(super) struct Errands {
@@ -400,7 +400,11 @@ impl Errands {
 
     /// Looks at each queue that something has happened to, or whose time has come.
     pub fn review(&mut self, present: Present, feeds: &mut Feeds, locator: &mut Locator) {
-        for key in self.agenda.take_due() {
+        let due = self.agenda.take_due();
+        for (index, &key) in due.iter().enumerate() {
+            if index % PREFETCHED_TOGETHER == 0 {
+                self.errands.prefetch(due[index..].iter().copied().take(PREFETCHED_TOGETHER));
+            }
             let Some(mut errand) = self.errands.get_mut(&key) else { continue };
             let (region, unread) = (errand.region(), errand.end_copies(&self.watches));
             if !unread.is_empty() || errand.is_unsettled(present, &self.watches) {
@@ -527,6 +531,7 @@ impl Errands {
             let Some(dates) = dates.filter(|_| servers.reaches_group(now, region)) else {
                 continue;
             };
+            self.errands.prefetch(self.agenda.in_line(next).take(PREFETCHED_TOGETHER));
             let window = self.watches.open_window(&world, region, agency);
             let (mut load, mut served) = (Load::new(window), Vec::new());
             for key in self.agenda.in_line(next) {

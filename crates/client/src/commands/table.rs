@@ -2,10 +2,12 @@
 
 use std::ops::Index;
 
-use baton_protocol::EntityId;
+use baton_protocol::{EntityId, prefetch};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::{Key, Target, errand::Errand};
+use crate::tuning::PREFETCHED_TOGETHER;
 
 /// Each target's queues are in order of key. An entity seldom has more than one.
 #[derive(Default)]
@@ -35,6 +37,13 @@ impl Table {
         if queues.is_empty() {
             self.0.remove(&key.target);
         }
+    }
+
+    /// Draws these queues into the cache. Each is three pointers away, and all wait for each of those at once.
+    pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
+        let found = keys.filter_map(|key| self.0.get(&key.target)?.first());
+        let found: SmallVec<[_; PREFETCHED_TOGETHER]> = found.inspect(|it| prefetch(*it)).collect();
+        found.iter().filter_map(|(_, errand)| errand.queue.head()).for_each(prefetch);
     }
 
     pub fn has(&self, id: EntityId) -> bool {

@@ -68,6 +68,21 @@ fn a_strained_client_with_many_commands_sends_them_in_fewer_lists() {
 }
 
 #[test]
+fn a_strained_client_races_no_replicas_but_leaves_one_that_withholds() {
+    let (mut bench, reader) = reading();
+    let liar = bench.sources(WEST)[0];
+    for tick in 0..200 {
+        if tick == 20 {
+            bench.set(liar, Conduct::Withhold);
+        }
+        bench.ask(|session, now| session.note_idle(now.steady, Duration::ZERO));
+        bench.run_ticks(1);
+        assert!(bench.sources(WEST).len() <= 1, "a race in tick {tick}");
+    }
+    assert!(bench.blocks(reader).count() > 290);
+}
+
+#[test]
 fn previews_are_asked_for_only_while_they_can_be_read_in_time() {
     let (mut bench, _) = reading();
     bench.reads_late_ms = Some(200);
