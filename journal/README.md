@@ -233,4 +233,5 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [handoff-figures](handoff-figures.md): the new handoff as a whole, in turn with format 10's release, and what it costs.
 - [late-judge](late-judge.md): a judge that is behind takes its drivers in order of time, so that its memory does not grow with its lateness.
 - [changed-tests-full-size](changed-tests-full-size.md): a second reader's verdict on the tests that changed for the full size, and what was mended.
+- [second-readings](second-readings.md): a second reader on format 12's changed tests tightened a judge, and found two seeds that no longer play their faults.
 - [drafts](drafts.md): proofs of names and counts, and other work that is in the history and awaits a tester.

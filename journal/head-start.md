@@ -79,3 +79,7 @@ Such a group's clients also had a tick 35 to 65 ms after its third precommit had
 ## Tests that changed
 
 `a_late_chain_sends_only_certificates_until_it_has_long_been_punctual` and `blocks_without_ticks_do_not_make_a_paused_chain_late` asked whether the chain sends previews, to learn whether it is late. They now see whether it tells a neighbour so, at the same moments.
+
+## The second reading
+
+Both are as strict. A chain says that it is late only once in a second, but a whole second passes before the answer that must be no.

@@ -152,4 +152,17 @@ In those two a dead caller's retirement applied *first*, and swallowed the next 
 | `a_long_drawing_takes_effect_whole_in_one_tick_and_once_across_a_restart` | the checkpoint also has the tick of the last bare write | It still compares the whole appendix |
 | `test_a_table_that_may_have_taken_effect_is_not_called_refused` | its mock answers the greeting | Nothing else has changed |
 | `test_a_redraw_keeps_a_status_that_is_given_in_its_round_trip` | waits until the page has drawn, and not for 30 s | It now also demands that the redraw succeeds |
-| the model `order` | rewritten for the rule that was built | It has the same calls and the same invariant. Its flaws for clocks, for marks on keys and for callers that ask again went with those |
+| the model `order` | rewritten for the rule that was built | It has the same calls and the same main invariant. Its flaws for clocks, for marks on keys and for callers that ask again went with those |
+
+## The second reading
+
+The list agrees with the diff, but for two planted bugs, which went with the files that they were planted in. The tests of killed and given-up callers play the same faults, and the later write must still stand.
+The removed ones tested only the files and the waits. Three things were looser.
+
+- `test_a_call_that_was_given_up_is_refused_if_it_comes_after_any_threads_next` was the only test in `tests/` of a generation over gRPC, which bare writes still rest on. `test_a_bare_table_is_refused_whole_once_its_caller_has_raised_its_generation` now demands that.
+- **The model has lost two invariants:** that a write applies at most once, and a batch in its order. They cannot be put back as they were, since they judged a caller that asks again, and the model now judges one write at a time.
+  `a_batch_that_is_overtaken_applies_in_order_once_its_caller_is_heard_from_and_else_never` demands both of the real client, in one story, and the simulator of half its clients. No model has copies and guards together.
+- The manual had lost the promise about Python's `unknown` writes, which holds and is tested. The package's README has it now.
+
+Two promises are weaker, for the reason under "Some writer must wait": a feed can starve a caller whose round trip is over 300 ticks, and a frozen program's command can end as `overtaken`.
+A removal or report that a dead caller's date supersedes, under "What is left", now has a line in the known issues.

@@ -82,3 +82,8 @@ Four earlier runs shared their cores with builds. There the splits healed in 1.6
 Four tests in `transport/tests/sockets.rs` wait 1.5 s longer, so that each still outlasts the silence that a link at rest is allowed:
 `keepalives_keep_an_idle_link_and_silence_ends_it`, `a_busy_server_keeps_its_links_and_what_was_queued_on_them`, `a_client_does_not_keep_hanging_up_on_a_server_that_seldom_gets_the_processor` and `a_pause_of_our_own_is_not_blamed_on_the_peer`.
 The simulator's network still closes every link after 2.25 s, and dials every 75 ms.
+
+## The second reading
+
+The four are as strict. Each wait still ends 750 ms or more after a silent link would be closed, and no assertion has changed. With the old waits they would have tested nothing.
+The simulator's faster closing of links means that no seed plays the longer silence.

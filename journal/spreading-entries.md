@@ -78,4 +78,11 @@ These were found by reading, and left. None happens in a calm world, or at a kil
 The model is the real servers in made-up time, in `crates/server/tests/node/spreading.rs`, with lost, late and lying sources drawn from a seed. The client's side is in `crates/client/tests/session/schedules.rs`.
 
 Two tests of the old flood of proofs were replaced. One now demands that a first proof goes to the liar's mates and a later one does not, and that the neighbour's entry has the conviction within the same 600 ms.
-The other demands the conviction in a distant server's entry within ten ticks, where it demanded the proof within four.
+The other demands the conviction in a distant server's entry, where it demanded the proof.
+
+## The second reading
+
+The second of those had been given ten ticks, where it had four. The conviction comes in the first tick, so it has four again. That council has been idle for 500 ms; one that has just made an entry waits so long, as the costs say.
+The first is as strict, and so is the planted bug that was refitted. `a_lie_in_one_group_costs_the_lead_of_another_that_shares_no_other_server`, which has the promise that matters, is unchanged.
+
+The drill's `outage_s` and `lease_s` are no longer lengthened by the run. That is stricter: renewals come as often as in a real world, and a world that is slow to recover is interrupted. No scenario sets a shorter one that the new floor of 60 s would raise.

@@ -12,6 +12,7 @@ import baton
 import grpc
 import pytest
 from baton import Metres, Set
+from baton.v1.report_pb2 import Removals
 
 from conftest import eventually, free_ports
 
@@ -76,6 +77,19 @@ def test_a_delayed_removal_does_not_undo_a_command_through_another_run(
                 remove(table, metadata=metadata, timeout=60, wait_for_ready=True)
             new.clock.wait(new.tick_due() + 20)
             assert new.find(truck).attributes == b"later"
+
+
+def test_a_bare_table_is_refused_whole_once_its_caller_has_raised_its_generation(gateway):
+    def named(generation):
+        return {"baton-caller": "bare", "baton-generation": str(generation)}
+
+    with baton.connect(gateway.address) as ours:
+        truck, table = ours.spawn("vehicle", Metres(5, 5), key="bare"), Removals(key=["bare"])
+        gateway.open("/v1/command", {"set": {"id": truck, "attributes": ""}}, **named(1)).close()
+        metadata = [("authorization", f"Bearer {gateway.token('command')}"), *named(0).items()]
+        with pytest.raises(grpc.RpcError, match="given it up"):
+            ours._line.stub.Remove(table, metadata=metadata, timeout=60)
+        assert ours.find(truck).key == "bare"
 
 
 @pytest.mark.parametrize("removes", [False, True])

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from conftest import BATON, PATIENCE_S, eventually, lacking
+from known import demand, known
 from test_people import add, admitted, status
 
 
@@ -220,6 +221,20 @@ def test_a_token_ends_by_the_servers_time_whatever_the_gateways_clock_says(
     eventually(ends_in_half_an_hour, "a while to count from the servers' time")
 
 
-def test_a_second_header_makes_nobody_a_commander(people):
-    people.load("name,units\nAnn,Bus\nPerson,Unit\nBob,Car\n")
-    assert set(people.listed()) == {"Ann", "Bob"}
+@pytest.mark.parametrize(
+    ("second", "listed"),
+    [
+        ("units,name\nCar,Bob", set()),
+        ("Name,Unit\nBob,Car", {"Ann", "Bob"}),
+        ("Person,Unit\nBob,Car", {"Ann", "Bob"}),
+    ],
+)
+def test_a_second_header_makes_nobody_a_commander(people, second, listed):
+    people.load(f"name,units\nAnn,Bus\n{second}\n")
+    assert set(people.listed()) == listed
+
+
+@known("T3321")
+def test_nor_does_a_second_header_that_lacks_a_needed_name(people):
+    people.load("name,units\nAnn,Bus\nName,Appliances\nBob,Car\n")
+    demand(set(people.listed()) <= {"Ann", "Bob"}, people.listed())

@@ -1,6 +1,6 @@
 # B3318. A branch never gets a TAK callsign or kind that changed after it parted
 
-**State:** fixed
+**State:** fixed in part
 
 **Found by.** A tester of the fixes to bridges, tables and the gateway's budget.
 

@@ -1,6 +1,6 @@
 # B3320. A TAK bridge's restart brings back markers that staff have retired
 
-**State:** fixed
+**State:** fixed in part
 
 **Found by.** A tester of the fixes to bridges, tables and the gateway's budget.
 

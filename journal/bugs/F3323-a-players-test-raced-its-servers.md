@@ -8,6 +8,6 @@
 
 **Cause, by reading.** The test sent its command before the servers had loaded their regions. The search in the entity's home then found nothing and went everywhere, where it found both, and rightly chose neither. It did not repeat in 42 runs on one core.
 
-**Fix.** The test waits until all vote, as its sibling does. Its assertions are the same. No second reader has checked that.
+**Fix.** The test waits until all vote, as its sibling does. Its assertions are the same. [A second reader](../second-readings.md) found it as strict.
 
 **Tests.** That test.

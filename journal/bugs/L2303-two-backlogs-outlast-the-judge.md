@@ -12,6 +12,6 @@
 **Cause.** The first was the simulator's. That seed makes every tick of every region a slice of a sketch, and charges up to 2 ms for each. Four servers had all eight regions, and so owed 20 s for the 20,185 ticks that were due.
 With no charge, the same seed was 10,344 ticks behind at the healing, and recovered in 3.0 s. The product ends a slice after 64 KiB of events, and [a real server](../onsets.md#backlogs) is bound by its CPU. The second seed was not traced.
 
-**Fix.** The judge now allows for the time that the simulator charges, if that is over half of the usual 15 s. Such a world has the other half for all else. Every other seed has the time that it had.
+**Fix.** The judge now allows for the time that the simulator has really charged, up to what that backlog should cost, if that is over half of the usual 15 s. Such a world has the other half for all else. Every other seed has the time that it had.
 
 **Tests.** `a_world_far_behind_catches_up_in_the_judges_time` was expected to fail, and now passes. It recovers in 18.5 s.

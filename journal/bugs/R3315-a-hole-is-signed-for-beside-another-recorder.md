@@ -1,6 +1,6 @@
 # R3315. Beside a second named recorder, one still signs over a hole
 
-**State:** fixed
+**State:** fixed in part
 
 **Found by.** A tester of the fixes to recorders. Format 11 does the same, and R3731 mended it only for a lone recorder.
 

@@ -1,6 +1,6 @@
 # R3601. A report silently ends where one region halted
 
-**State:** fixed
+**State:** fixed in part
 
 **Found by.** A tester who directed an exercise, on real processes.
 

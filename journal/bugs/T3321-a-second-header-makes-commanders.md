@@ -1,6 +1,6 @@
 # T3321. A second header with swapped columns or an alias is read as people
 
-**State:** fixed
+**State:** fixed in part
 
 **Found by.** A tester of the fixes to bridges, tables and the gateway's budget.
 
@@ -17,3 +17,4 @@ A second header that lacked one of the first's columns was read as a person too.
 **Cost.** A row with no number in it has its cells matched against the columns' names.
 
 **Tests.** `test_a_second_header_makes_nobody_a_commander`, three cases of `test_a_table_that_is_not_understood_is_refused_with_the_cause`, and `a_second_header_is_skipped_only_if_it_names_no_further_column`.
+`test_nor_does_a_second_header_that_lacks_a_needed_name` is expected to fail.

@@ -181,7 +181,7 @@ fn a_proof_goes_to_the_liars_mates_at_once_and_its_conviction_to_other_servers_i
     expose(&mut group, 0, (1, 2));
     group.testnet.run_for(std::time::Duration::from_millis(1), |_, _, _| {});
     assert!(knows(&group, 3) && !knows(&group, 4));
-    group.run(10);
+    group.run(4);
     let (world, clock) = (&group.fixture.world, group.node(4).clock());
     let logged = clock.entry(world).annex.convictions.standing(world);
     assert_eq!(Vec::from_iter(logged.map(|it| it.server)), [ServerId(0)]);

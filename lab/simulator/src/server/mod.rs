@@ -120,6 +120,9 @@ pub struct Server {
     pub downtime: Duration,
     /// Its disk thread does nothing before this.
     pub jobs_resume: Moment,
+    /// The time that its slices have been charged, since the judge last began to count.
+    pub sliced_for: Duration,
+    slice_ends: Moment,
     stage: Arc<Stage>,
     dice: Dice,
     process: Option<Process>,
@@ -161,6 +164,8 @@ impl Server {
             disk_full_until: Moment(0),
             downtime: Duration::ZERO,
             jobs_resume: Moment(0),
+            sliced_for: Duration::ZERO,
+            slice_ends: Moment(0),
             process: None,
             interpreter: Interpreter::new(stage.world.clone()),
             alarm: Moment(0),
@@ -272,7 +277,10 @@ impl Server {
             }
         }
         if self.stage.sketch_bytes.is_some() && self.honest_node().is_some_and(Node::is_sketching) {
-            self.alarm = self.alarm.max(now + self.dice.up_to(SLICE_MAX));
+            let (ends, counted) = (now + self.dice.up_to(SLICE_MAX), self.slice_ends.max(now));
+            self.alarm = self.alarm.max(ends);
+            self.slice_ends = counted.max(ends);
+            self.sliced_for += self.slice_ends - counted;
         }
         let syncs = self.disk.take_syncs();
         self.repute.on_syncs(syncs);
