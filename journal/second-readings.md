@@ -7,10 +7,18 @@ A reader who wrote none of them asked of each whether it plays the same fault an
 
 | what | verdict |
 | --- | --- |
-| The simulator's time for slices ([L2303](bugs/L2303-two-backlogs-outlast-the-judge.md)) | The old limit was wrong, since the simulator itself charged more than it allowed. But the new one went by an estimate, in every seed that has sketches, whether or not the time was charged. It is now the lesser of that estimate and what a server has really been charged since the healing. Its test passes, and 12 takes of its seed pass every check |
+| The simulator's time for slices ([L2303](bugs/L2303-two-backlogs-outlast-the-judge.md)) | The old limit was wrong, since the simulator itself charged more than it allowed. But the new one went by an estimate, in every seed that has sketches, whether or not the time was charged. It is now the lesser of that estimate and what a server has really been charged since the healing. [The figures](#the-time-for-slices) are below |
 | `test_a_second_header_makes_nobody_a_commander` ([T3321](bugs/T3321-a-second-header-makes-commanders.md)) | It had lost the case `Name,Unit`. It has both of its old cases again, each with the exact list of people, and they pass |
 | The seeds of [L2301](bugs/L2301-a-closing-snapshot-did-not-come.md) and [L2302](bugs/L2302-a-late-pause-fails-the-closing-reports.md) | The seeds, takes and symptoms are the same, but **they no longer play their faults**, and they fail only by those symptoms. Twelve takes of each passed every check. Both bugs are open with no test that shows them. That cannot be mended without new seeds, and none was sought |
 | The gateway's `mirror/tests/wide.rs` | A wide watch may call an entity gone whose owner it names as stale. That promise [was withdrawn, with its reason](one-rule-of-ownership.md#promises-that-changed), and the manual says so. The seeded test allows no other `gone`, and the rest is as strict |
+
+## The time for slices
+
+All 50 takes of L2303's seed pass every check. In 31 the world is not far behind, recovers within 2.6 s, and gets no more time. In the other 19 it recovers in 16.9 to 19.0 s, of which the simulator has charged one server 16.0 to 18.1 s.
+So the charge alone is over the old limit of 15 s, and all else takes about a second. Of 100 neighbouring seeds, one got more time, and was charged 16.8 s of its 18.4. All of those passed.
+
+Such a world now has 7.5 s beyond its charge, where any other has 15 s. A product that makes needless slices gains nothing beyond the estimate.
+It is still looser in one way: in such a world, a stall elsewhere that ends while the busiest server is still being charged goes unnoticed.
 
 ## As strict
 
