@@ -118,6 +118,19 @@ These were reasoned, and not modelled.
 
 Nobody waits 15 s after a kill or a restart any more.
 
+These are from `cargo run --release -p baton-region --example ticks -- commands stampede`, without LTO, in three alternating runs. The word `guarded` gives each command a guard. The bare runs end with the same hashes as before.
+
+| ns | before | bare | guarded |
+| --- | --- | --- | --- |
+| a steer, among 500,000 entities | 646 to 657 | 679 to 711 | 917 to 927 |
+| a crossing, at its source | 982 to 1,065 | 1,011 to 1,071 | |
+| at its destination | 804 to 846 | 797 to 840 | |
+
+A bare steer first took 714 to 733, since it was checked as any other write. It now skips that unless its entity has marks.
+
+Through a gateway on the same machine, Python's sets and reports take 50 ms at the median with or without guards, and a table of 20,000 rows 150 to 200 ms against 180 to 200.
+So did a drive beside a feed that wrote in every tick, presumably because it came first in its tick. On a machine with four times as much work as cores it took 141 ms against 103, in one run of a slower build.
+
 ## On real processes
 
 Forty programs at a time were killed in the middle of a set, drive, report, removal, retirement or spawn, behind a relay that delayed all that they sent by 0.1 to 1.2 s. Each had a state folder of its own.
@@ -132,9 +145,15 @@ The next program then made a write that the old one could undo, in 85% of the ro
 In those two a dead caller's retirement applied *first*, and swallowed the next program's report or spawn, which was under way. A retirement counts as a removal from when it applies, and one client takes a spawn to be answered by a retirement that came after it.
 `a_dead_callers_retirement_that_applies_first_swallows_no_report_or_spawn_that_was_under_way` has both.
 
+**A wrong guess.** A guarded boarding began no marks on its vehicle, and so counted as a bare write to all that had none. That refused the next boarding of a batch once.
+
+The stored worlds of formats 8 and 11 open, and format 11's Python package passes all its documented steps. But `baton send` no longer waits for the file that a dead program of format 11 has left.
+Its write can undo nothing, since it names a run of a gateway that the upgrade has ended, and servers take no link of its format.
+
 ## What is left
 
 - A bare write is as before, so the gateway keeps its generations, first ticks and prolongations, and the client its queue of what was given up. The manual's examples with `curl` are bare, since one request cannot show that its caller lives.
+- A program that still has format 11's package is bare, and a program with the new one does not wait for its file.
 - Events show neither guards nor marks, so the audit cannot check the rule, and the simulator kills no client. Half of its clients guard their writes, under the judge's other checks.
 - Two gateways' dates differ by as much as their times are uncertain. So a removal with no tick can be `superseded` by a dead caller's report whose greeting came within that time before it. A report can too, if that is over two ticks.
 - The models have no dates, no turn beside a batch or a removal, and one step for each of a key's. Copies, the order of a batch and liars are in [the other models](model-checking.md).

@@ -17,6 +17,7 @@ pub(super) struct Remembered {
     marks: Option<Box<Marks>>,
 }
 
+#[inline]
 pub(super) fn pack(dedup_counters: &[DedupCounter], marks: Option<Marks>) -> Past {
     (!dedup_counters.is_empty() || marks.is_some()).then(|| {
         let dedup_counters = SmallVec::from_slice(dedup_counters);
@@ -56,6 +57,11 @@ impl EntityRecord {
     pub fn dedup_counters(&self, now: Tick) -> impl Iterator<Item = DedupCounter> {
         let all = self.past.as_ref().map_or(&[][..], |it| &it.dedup_counters);
         all.iter().copied().filter(move |dedup_counter| now <= dedup_counter.expires)
+    }
+
+    #[inline]
+    pub fn has_marks(&self) -> bool {
+        self.past.as_ref().is_some_and(|it| it.marks.is_some())
     }
 
     #[inline]

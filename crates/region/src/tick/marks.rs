@@ -60,7 +60,25 @@ impl<'a> Write<'a> {
     }
 }
 
+/// A command's own, and its use of a vehicle.
+pub(super) type Writes<'a> = [Option<Write<'a>>; 2];
+
 impl Execution<'_> {
+    /// `None` for most commands of a large load, which are bare and touch nothing that has marks.
+    #[inline]
+    pub(super) fn writes_of<'a>(
+        &self,
+        agency: AgencyId,
+        (slot, action): (Slot, &Action),
+        guard: Option<&'a Guard>,
+    ) -> Option<Writes<'a>> {
+        let is_plain = guard.is_none()
+            && !self.state.population.record(slot).has_marks()
+            && !matches!(action, Action::Board { .. });
+        let own = || self.command_as_write(agency, (slot, action), guard);
+        (!is_plain).then(|| [Some(own()), self.use_of_vehicle(agency, action, guard)])
+    }
+
     /// Another agency can claim to have waited for any time. So a lender's commands go before all others.
     pub(super) fn command_as_write<'a>(
         &self,
@@ -74,7 +92,7 @@ impl Execution<'_> {
     }
 
     /// What a boarding asks of its vehicle. A guest's passes no turn.
-    pub(super) fn use_of_vehicle<'a>(
+    fn use_of_vehicle<'a>(
         &self,
         agency: AgencyId,
         action: &Action,
@@ -139,7 +157,8 @@ impl Execution<'_> {
         }
     }
 
-    fn note_unmarked_write(&mut self) {
+    #[inline]
+    pub(super) fn note_unmarked_write(&mut self) {
         if self.edition.plays_format12() {
             self.state.registry.marks.unmarked = self.now;
         }
