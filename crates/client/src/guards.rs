@@ -31,7 +31,7 @@ pub enum Caller {
 }
 
 impl Caller {
-    pub(crate) fn remote_writer(self) -> Option<WriterId> {
+    pub fn remote_writer(self) -> Option<WriterId> {
         if let Self::Remote { writer, .. } = self { Some(writer) } else { None }
     }
 

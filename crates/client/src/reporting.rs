@@ -10,6 +10,7 @@ mod census;
 mod drafting;
 mod edges;
 mod errand;
+mod parking;
 mod rebounds;
 mod retirements;
 mod searches;
@@ -29,13 +30,14 @@ use std::{
     sync::Arc,
 };
 
-use batches::{Batches, Ending, Parked, RowId};
+use batches::{Batches, Ending, RowId};
 use baton_protocol::{
     AgencyId, Bulletin, Checkpoint, CommandId, EntityId, Moment, Notice, Now, Order, Outcome,
     RegionId, Rejection, RowReply, Schedule, Tick, World, WriterId,
 };
 use drafting::{Dates, SentRow};
 use errand::Errand;
+use parking::Follower;
 use retirements::Retirements;
 use searches::Searches;
 use shortages::Shortages;
@@ -217,8 +219,6 @@ impl Reporter {
         for (id, _) in self.flights.iter().filter(|(_, it)| is_given_up(it.dates.certified)) {
             commander.withdraw(*id);
         }
-        let parked = self.batches.unpark();
-        self.take_back(parked);
         let Self { world, tracks, batches, .. } = self;
         for slot in tracks.slots() {
             tracks.change(slot, world, |track| track.give_up(is_given_up, time.tick, batches));
@@ -236,16 +236,23 @@ impl Reporter {
     }
 
     pub fn hear(&mut self, batch: Ticket, caller: (WriterId, Heard)) {
-        let parked = self.batches.hear(batch, caller);
-        self.take_back(parked);
+        let Self { world, tracks, batches, .. } = self;
+        for ((agency, key), _) in batches.hear(batch, caller) {
+            let slot = tracks.of_key(agency, key);
+            tracks.change(slot, world, |track| track.unpark(batches, false));
+        }
     }
 
-    fn take_back(&mut self, parked: Vec<Parked>) {
-        let Self { world, tracks, batches, .. } = self;
-        for ((agency, key), _, wishes) in parked {
-            let slot = tracks.of_key(agency, key);
-            tracks.change(slot, world, |track| {
-                wishes.into_iter().for_each(|it| track.hear(it, batches))
+    /// A remote caller has issued a command that moves or ends this entity.
+    pub fn on_move(&mut self, command: CommandId, id: EntityId, writer: WriterId) {
+        let track = self.tracks.of_id(id).and_then(|slot| self.tracks.get(slot));
+        if let Some(track) =
+            track.filter(|it| it.wishes.lead().is_some() || it.parking.has_wishes())
+        {
+            track.parking.followers.push(Follower {
+                command,
+                writer,
+                after: self.retirements.last_batch,
             });
         }
     }
@@ -280,17 +287,23 @@ impl Reporter {
                 return open.iter_mut().for_each(|answer| answer.replies.push((row, reply)));
             }
             open.take().into_iter().for_each(|answer| self.on_answer(answer, block, commander));
-            let Self { world, tracks, searches, flights, retirements, .. } = self;
+            let Self { world, tracks, batches, searches, flights, retirements, .. } = self;
             match notice {
                 Notice::Answered { command: id, outcome: Outcome::Applied(None) } => {
                     open =
                         flights.contains_key(&id).then(|| Answer { id, tick, replies: Vec::new() });
                 }
                 Notice::Answered { command, outcome: Outcome::Applied(Some(id)) } => {
-                    if retirements.on_applied(command, id, tick, block)
-                        && let Some(slot) = tracks.of_id(id)
-                    {
+                    let has_retired = retirements.on_applied(command, id, tick, block);
+                    let Some(slot) = tracks.of_id(id) else { return };
+                    if has_retired {
                         tracks.change(slot, world, |track| track.wake());
+                    }
+                    if tracks.get(slot).is_some_and(|it| !it.parking.is_empty()) {
+                        tracks.change(slot, world, |track| {
+                            track.parking.on_applied(command, batches);
+                            track.unpark(batches, false);
+                        });
                     }
                 }
                 Notice::HadKey { id, key } => retirements.on_key(id, key),
@@ -644,8 +657,14 @@ impl Reporter {
         let idle_max = if tracks.len() > ROWS_MAX { 0 } else { IDLE_REVIEWS_MAX };
         let is_due = |region| stalls.get(&region).is_some_and(|it| it % STALL_SEARCH_REVIEWS == 0);
         for slot in tracks.slots() {
+            if tracks.get(slot).is_some_and(|it| !it.parking.is_empty()) {
+                tracks.change(slot, world, |track| {
+                    track.parking.followers.retain(|it| out.commander.is_open(it.command));
+                    track.unpark(batches, false);
+                });
+            }
             let Some(track) = tracks.get(slot) else { continue };
-            if track.activity == Activity::Idle {
+            if track.activity == Activity::Idle && track.parking.is_empty() {
                 track.idle_reviews += 1;
                 let is_stale = track.idle_reviews > idle_max
                     || (track.id().is_none() && track.removed_until <= now);

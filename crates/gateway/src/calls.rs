@@ -117,7 +117,11 @@ impl Calls {
         let last = tick_in(headers, LAST_TICK_HEADER)?.unwrap_or(Tick::NEVER);
         let asked = Ticks { first, last };
         let heard = self.heard_in(headers)?;
-        let remote = heard.map(|(writer, Since { heard, .. })| Caller::Remote { writer, heard });
+        // An id may outlive a kill, so only a name that is given for the purpose joins a call with others.
+        let remote = heard.map(|(writer, Since { heard, .. })| Caller::Remote {
+            writer: writer.unwrap_or_else(|| rand::random::<u64>().into()),
+            heard,
+        });
         let caller = reader_in(headers)?.or(remote).unwrap_or_default();
         let (live, since) =
             (Live { ticks: asked, caller, writes: BTreeSet::new() }, heard.map(|it| it.1));
@@ -153,15 +157,16 @@ impl Calls {
         Ok(())
     }
 
-    fn heard_in(&self, headers: &HeaderMap) -> Result<Option<(WriterId, Since)>> {
+    fn heard_in(&self, headers: &HeaderMap) -> Result<Option<(Option<WriterId>, Since)>> {
         let Some(since) = header::<String>(headers, SINCE_HEADER, "that of an answer")? else {
             return Ok(None);
         };
         let nameless = || Error::invalid(format!("{SINCE_HEADER}: give {CALLER_HEADER} too"));
-        let (caller, generation) = caller_in(headers)?.ok_or_else(nameless)?;
-        let name = headers.get(WRITER_HEADER).map_or(caller.as_bytes(), |it| it.as_bytes());
-        let writer = BuildHasherDefault::<DefaultHasher>::default().hash_one((name, generation));
-        Ok(Some((writer.into(), self.moments.read(&since)?)))
+        let (_, generation) = caller_in(headers)?.ok_or_else(nameless)?;
+        let hash =
+            |name| BuildHasherDefault::<DefaultHasher>::default().hash_one((name, generation));
+        let writer = headers.get(WRITER_HEADER).map(|it| hash(it.as_bytes()).into());
+        Ok(Some((writer, self.moments.read(&since)?)))
     }
 
     /// Gives the later last tick that these headers ask for, if they do, to the calls that they mean. Those
@@ -211,8 +216,9 @@ impl Call {
         lock(&self.live).iter_mut().for_each(|live| _ = live.writes.remove(&write));
     }
 
-    fn hear(&self, writer: WriterId, heard: Heard) {
+    fn hear(&self, writer: Option<WriterId>, heard: Heard) {
         if let Some(live) = lock(&self.live).as_mut()
+            && let Some(writer) = writer.or(live.caller.remote_writer())
             && live.caller.hear(writer, heard)
         {
             self.client.hear(live.writes.iter().copied(), (writer, heard));

@@ -10,7 +10,6 @@ use baton_protocol::{AgencyId, EntityKey, Moment, Tick, WriterId};
 use super::{
     statement::{KeyHolder, RowFailure, Tally, Terms},
     tuning::TURN_PATIENCE,
-    wishes::Wish,
 };
 use crate::{Caller, Heard, Ticket};
 
@@ -40,12 +39,12 @@ struct Batch {
     first_tick: Tick,
     last_tick: Tick,
     caller: Caller,
-    /// They have been overtaken, and wait here for their caller, so that they hold up no other's.
+    /// The keys whose wishes are [parked](super::parking) until its caller is heard from.
     parked: Vec<Parked>,
 }
 
-/// A key's wishes from one batch, which go back to it together.
-pub(super) type Parked = ((AgencyId, EntityKey), Heard, Vec<Wish>);
+/// A key, and the moment after which that must be.
+pub(super) type Parked = ((AgencyId, EntityKey), Heard);
 
 #[derive(Default)]
 pub(super) struct Batches {
@@ -105,16 +104,11 @@ impl Batches {
         }
     }
 
-    /// Returns the wishes that have waited for this.
+    /// Returns the keys that have waited for this.
     pub fn hear(&mut self, ticket: Ticket, (writer, heard): (WriterId, Heard)) -> Vec<Parked> {
         let Some(batch) = self.batches.get_mut(&ticket) else { return Vec::new() };
         batch.caller.hear(writer, heard);
-        batch.parked.extract_if(.., |(_, refused, _)| *refused <= heard).collect()
-    }
-
-    /// Every wish that is parked.
-    pub fn unpark(&mut self) -> Vec<Parked> {
-        self.batches.values_mut().flat_map(|it| std::mem::take(&mut it.parked)).collect()
+        batch.parked.extract_if(.., |(_, refused)| *refused <= heard).collect()
     }
 
     /// Gives a batch a later last tick, unless it has expired.

@@ -14,6 +14,7 @@ use baton_protocol::{
 use super::{
     batches::{Batches, Ending, RowId},
     errand::Errand,
+    parking::Parking,
     rebounds::Rebounds,
     retirements::{Retirement, Retirements},
     statement::{KeyHolder, Rank, RowFailure, Statement},
@@ -117,6 +118,7 @@ pub(super) struct Track {
     pub standing: Standing,
     pub activity: Activity,
     pub wishes: Wishes,
+    pub parking: Parking,
     pub idle_reviews: u16,
     /// Whether the last search has brought only a rumour.
     pub heard_rumour: bool,
@@ -156,6 +158,7 @@ impl Track {
             standing: Standing::Unknown,
             activity: Activity::Idle,
             wishes: Wishes::default(),
+            parking: Parking::default(),
             idle_reviews: 0,
             heard_rumour: false,
             has_got_on: None,
@@ -184,8 +187,14 @@ impl Track {
         if let Standing::At(id, _) | Standing::Unborn(id) = self.standing { Some(id) } else { None }
     }
 
-    pub fn hear(&mut self, mut wish: Wish, batches: &mut Batches) {
+    /// See [`Parking::take`].
+    pub fn unpark(&mut self, batches: &mut Batches, takes_all: bool) {
+        self.parking.take(batches, takes_all).into_iter().for_each(|it| self.hear(it, batches));
+    }
+
+    pub fn hear(&mut self, wish: Wish, batches: &mut Batches) {
         self.idle_reviews = 0;
+        let Some(mut wish) = self.parking.admit(wish) else { return };
         if let Statement::Removal(tick) = wish.statement {
             self.removed_until = self.removed_until.max(tick.next());
         }
@@ -206,6 +215,7 @@ impl Track {
         now: Tick,
         batches: &mut Batches,
     ) {
+        self.unpark(batches, true);
         self.wishes.give_up(is_meant, batches);
         if is_meant(self.removed_until.minus(1)) {
             let applied = self.reached.filter(|it| it.is_removal).map(|it| it.tick);
@@ -499,11 +509,13 @@ impl Track {
         {}
     }
 
-    /// Says whether its batch's wishes have been set aside, until their caller is heard from after this moment.
+    /// Says whether its writer's wishes have been set aside, until its caller is heard from after this moment.
     fn park_unless_heard(&mut self, row: RowId, moment: Heard, batches: &mut Batches) -> bool {
         let is_unheard = batches.caller(row).is_some_and(|it| !it.is_heard_since(moment));
         let Some(key) = self.key.clone().filter(|_| is_unheard) else { return false };
-        batches.park(row.batch, ((self.agency, key), moment, self.wishes.take(row.batch)));
+        let Some(writer) = self.wishes.writer_of(row) else { return false };
+        self.parking.add((row, moment), self.wishes.take(Some(writer)));
+        batches.park(row.batch, ((self.agency, key), moment));
         true
     }
 

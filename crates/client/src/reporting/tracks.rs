@@ -120,7 +120,9 @@ impl Tracks {
     /// Forgets up to so many that wait for nothing, from those that have been idle for longest.
     pub fn forget_idlest(&mut self, count: usize) {
         let idle = self.tracks.iter().zip(0..).filter_map(|(track, slot)| {
-            let track = track.as_ref().filter(|it| it.activity == Activity::Idle)?;
+            let track = track
+                .as_ref()
+                .filter(|it| it.activity == Activity::Idle && it.parking.is_empty())?;
             Some((Reverse(track.idle_reviews), slot))
         });
         let mut idle = Vec::from_iter(idle);

@@ -217,10 +217,10 @@ impl Wishes {
         }
     }
 
-    /// Takes out one batch's. Any step for them that has yet to end may have acted.
-    pub fn take(&mut self, batch: Ticket) -> Vec<Wish> {
+    /// Takes out one writer's. Any step for them that has yet to end may have acted.
+    pub fn take(&mut self, writer: Option<WriterId>) -> Vec<Wish> {
         let (taken, kept): (Vec<_>, Vec<_>) =
-            self.all.drain(..).partition(|it| it.row.batch == batch);
+            self.all.drain(..).partition(|it| it.writer() == writer);
         (self.all, self.turn, self.lead) = (kept.into(), 0, 0);
         self.lengthen_turn();
         let apart = |wish: Wish| {

@@ -115,3 +115,15 @@ async fn a_bad_header_is_refused_by_name() {
         assert!(error.code == Code::Invalid && error.message.starts_with(blamed), "{error}");
     }
 }
+
+#[tokio::test]
+async fn only_calls_that_name_one_writer_pass_each_others_marks() {
+    let gateway = Gateway::new(client(), PATIENCE);
+    let since = gateway.calls.moments.now(gateway.client().unwrap());
+    let are_alike = |more: &[(&'static str, &str)]| {
+        let given = [&[(CALLER_HEADER, "a"), (SINCE_HEADER, &*since)], more].concat();
+        let caller = || lock(&begin(&gateway, &given).unwrap().live).as_ref().unwrap().caller;
+        caller() == caller()
+    };
+    assert!(!are_alike(&[]) && are_alike(&[(WRITER_HEADER, "w")]));
+}

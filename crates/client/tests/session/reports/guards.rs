@@ -255,3 +255,54 @@ fn a_dead_callers_retirement_that_applies_first_swallows_no_report_or_spawn_that
         assert_eq!(have_ended, [true, false], "case {case}");
     }
 }
+
+#[test]
+fn one_writers_rows_keep_their_order_while_the_first_waits_for_its_caller() {
+    for (gap_ticks, spawns) in [0, 1, 20].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut bench = with_an_entity();
+        let early = bench.greet(OURS);
+        bench.report([removal("a", bench.tick())]);
+        bench.run_ticks(3);
+        let now = bench.tick();
+        let first = bench.report_for(
+            early,
+            now,
+            if spawns { spawn("a", 20) } else { parked("a", 20, now) },
+        );
+        bench.run_ticks(gap_ticks);
+        let (now, late) = (bench.tick(), bench.greet(OURS));
+        let second =
+            bench.report_for(late, now, if spawns { spawn("a", 30) } else { removal("a", now) });
+        bench.run_ticks(30);
+        (0..30).for_each(|_| bench.ping(&[first, second].map(Write::Rows), 2, |_| {}));
+        assert_eq!([first, second].map(|it| bench.tally(it).failures), [[], []]);
+        let is_live = bench.lives().last().unwrap().1.is_none();
+        let born_at = bench.births().last().unwrap().motion.from;
+        assert_eq!(is_live.then_some(born_at), spawns.then_some(at(20)), "after {gap_ticks} ticks");
+    }
+}
+
+#[test]
+fn a_report_that_waits_for_its_caller_does_not_undo_that_writers_later_command() {
+    for (gap_ticks, retires) in (1..8).flat_map(|it| [(it, false), (it, true)]) {
+        let mut bench = with_an_entity();
+        let early = bench.greet(OURS);
+        bench.interfere(WEST, drive());
+        bench.run_ticks(2);
+        let now = bench.tick();
+        let row = bench.report_for(early, now, parked("a", 20, now));
+        bench.run_ticks(gap_ticks);
+        let late = bench.greet(OURS);
+        let id = bench
+            .send_for(late, if retires { Order::Entity(FIRST, Action::Retire) } else { drive() });
+        (0..30).for_each(|_| bench.ping(&[Write::Rows(row), Write::Command(id)], 1, |_| {}));
+        assert!(bench.is_answered(id) && bench.tally(row).failures.is_empty());
+        let is_report = |(_, event)| match event {
+            Event::Reported(_) => Some(true),
+            Event::Changed(_) | Event::Retired(_) => Some(false),
+            _ => None,
+        };
+        let last = bench.groups[WEST.index()].events().filter_map(is_report).last();
+        assert_eq!(last, Some(false), "after {gap_ticks} ticks");
+    }
+}
