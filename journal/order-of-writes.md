@@ -41,7 +41,7 @@ The reader also found four holes, which the first model could not show.
 - **A row with no tick was dated on arrival.** A dead caller's late row would then be the newest, and if it applied first, the next program's was `superseded`. Such a row is now dated by its greeting. If it meets another of its own tick, or a retirement that applied while it was under way, it takes the next tick.
 - **One client merges the rows of a key,** and a new entity had the kind and label of the first. They now come only from the writer whose guard has bound the key, or one that has been heard from since.
 - **A borrower could have held the turn for ever,** by claiming to have waited longest. A lender's commands now go first.
-- **An overtaken command stands in its entity's queue.** It waits 15 s for its caller, or 5 s if another's is behind it, and not at all after a hang-up. A row waits outside its key's queue.
+- **An overtaken command stands in its entity's queue.** It waits 15 s for its caller, or 5 s if another's is behind it, and not at all after a hang-up. A row waits outside its key's queue, [with its writer's others](bugs/G4301-a-row-that-waited-for-its-caller-lost-its-place.md).
 
 ## The models
 
@@ -88,7 +88,7 @@ The first model also refuted a guard that has the tick which is due, since an ou
 Two cases remain, and a test shows each.
 
 - A bare request that was given up can undo a later write. It has the same bytes at the same time as a new one.
-- A caller whose round trip is longer than any turn can starve. A turn lasts at most 300 ticks, which bounds what a dead caller can hold up.
+- A caller whose round trip is longer than any turn can starve. A turn lasts at most 1,200 ticks, which bounds what a dead caller can hold up. It was 300, which starved a round trip of 0.8 s at ten times real time ([G4303](bugs/G4303-a-feed-starved-a-commander-at-speed.md)).
 
 **Some writer must wait.** A write cannot be applied over another until its caller has been heard from after that one, or it might have been dead by then. So a distant order gets in only if nobody writes that part for one of its round trips, and any rule must hold a busy feed up for so long.
 
@@ -171,6 +171,7 @@ Its write can undo nothing, since it names a run of a gateway that the upgrade h
 | `a_long_drawing_takes_effect_whole_in_one_tick_and_once_across_a_restart` | the checkpoint also has the tick of the last bare write | It still compares the whole appendix |
 | `test_a_table_that_may_have_taken_effect_is_not_called_refused` | its mock answers the greeting | Nothing else has changed |
 | `test_a_redraw_keeps_a_status_that_is_given_in_its_round_trip` | waits until the page has drawn, and not for 30 s | It now also demands that the redraw succeeds |
+| `a_release_costs_its_bytes_and_may_cost_those_of_dedup_counters_that_events_do_not_show`, `one_agency_fills_half_of_one_ticks_batch` | what events do not show may be 35 bytes more, for marks | Each still tests both sides of the bound |
 | the model `order` | rewritten for the rule that was built | It has the same calls and the same main invariant. Its flaws for clocks, for marks on keys and for callers that ask again went with those |
 
 ## The second reading
@@ -183,5 +184,5 @@ The removed ones tested only the files and the waits. Three things were looser.
   `a_batch_that_is_overtaken_applies_in_order_once_its_caller_is_heard_from_and_else_never` demands both of the real client, in one story, and the simulator of half its clients. No model has copies and guards together.
 - The manual had lost the promise about Python's `unknown` writes, which holds and is tested. The package's README has it now.
 
-Two promises are weaker, for the reason under "Some writer must wait": a feed can starve a caller whose round trip is over 300 ticks, and a frozen program's command can end as `overtaken`.
+Two promises are weaker, for the reason under "Some writer must wait": a feed can starve a caller whose round trip is over about 500 ticks, and a frozen program's command can end as `overtaken`.
 A removal or report that a dead caller's date supersedes, under "What is left", now has a line in the known issues.

@@ -100,6 +100,21 @@ class SlowLink(Link):
                     end.sendall(data)
 
 
+class CloggedLink(Link):
+    """Its first connection can be made to pass nothing on."""
+
+    is_clogged, connections = False, 0
+
+    def serve(self, near):
+        self.connections += 1
+        is_first = self.connections == 1
+        with contextlib.suppress(OSError, ValueError):
+            far = self.cleanup.enter_context(socket.create_connection(("127.0.0.1", self.far_port)))
+            while data := (end := select.select([near, far], [], [])[0][0]).recv(1 << 16):
+                if not (is_first and self.is_clogged):
+                    (far if end is near else near).sendall(data)
+
+
 def start(world, command, **options):
     child = world.cleanup.enter_context(subprocess.Popen(command, text=True, **options))
     world.cleanup.callback(child.kill)
@@ -262,3 +277,16 @@ def test_a_feed_starves_no_commander_on_a_slow_link(make_world):
         finally:
             is_over.set()
         assert [it.result() for it in feeds] == [None, None]
+
+
+def test_a_ping_that_is_stuck_behind_an_upload_is_followed_by_one_on_another_connection(make_world):
+    world = make_world("--grid", "1x1")
+    gateway = world.gateway()
+    link = CloggedLink(world.cleanup, int(gateway.address.split(":")[1]))
+    far = {"ca_file": gateway.certificate, "token": gateway.token("command")}
+    with baton.connect(f"127.0.0.1:{link.port}", **far) as ours, ours._line.begin_call() as call:
+        link.is_clogged = True
+        time.sleep(0.2)
+        since = dict(call.headers)["baton-since"]
+        eventually(lambda: dict(call.headers)["baton-since"] != since, "a newer moment")
+        assert (link.connections, len(ours._line._ends)) == (2, 2)

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{AgencyId, Order, Tick};
 
-/// No turn lasts longer.
-pub const TURN_TICKS_MAX: u32 = 300;
+/// No turn lasts longer. At ten times real time that is 6 s, in which two round trips and a pause must fit.
+pub const TURN_TICKS_MAX: u32 = 1_200;
 /// An entity takes its marks across a border for so long after the newest was left.
 pub const MARKS_TRAVEL_TICKS: u32 = 1_200;
 

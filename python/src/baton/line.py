@@ -20,6 +20,8 @@ WORLD_HEADER = "baton-world"
 RECONNECT_S = 2
 RETRY_S = 0.1
 PING_TIMEOUT_S = 5
+# A slower ping may be behind a large upload, so the next go on a connection of their own.
+CROWDED_AFTER_S = 1
 # The most that one call sends, unless it cannot be split. By default nginx cuts one off at 1 MiB.
 UPLOAD_BYTES_MAX = 1_000_000
 
@@ -27,26 +29,32 @@ T = TypeVar("T")
 
 
 class Line:
-    def __init__(self, dial: Callable[[], grpc.Channel], address: str, token: str | None) -> None:
+    def __init__(self, dial: Callable[..., grpc.Channel], address: str, token: str | None) -> None:
         self._dial, self.address, self.is_closed = dial, address, False
-        # By process. A fork must leave its parent's alone, since they share the socket.
-        self._ends: dict[int, tuple[grpc.Channel, GatewayStub]] = {}
+        # By process, and by whether it is for pings alone. A fork must leave its parent's alone,
+        # since they share the socket.
+        self._ends: dict[tuple[int, bool], tuple[grpc.Channel, GatewayStub]] = {}
+        self._is_crowded = False
         self.auth: Metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self.metadata: Metadata = self.auth
 
     @property
     def stub(self) -> GatewayStub:
-        if (process := os.getpid()) not in self._ends:
-            channel = self._dial()
-            self._ends.setdefault(process, (channel, GatewayStub(channel)))
+        return self._stub(is_apart=False)
+
+    def _stub(self, is_apart: bool) -> GatewayStub:
+        if (end := (os.getpid(), is_apart)) not in self._ends:
+            channel = self._dial(*[("grpc.use_local_subchannel_pool", 1)] * is_apart)
+            self._ends.setdefault(end, (channel, GatewayStub(channel)))
             if self.is_closed:
                 self.close()
-        return self._ends[process][1]
+        return self._ends[end][1]
 
     def close(self) -> None:
         self.is_closed = True
-        if own := self._ends.get(os.getpid()):
-            own[0].close()
+        for is_apart in (False, True):
+            if own := self._ends.get((os.getpid(), is_apart)):
+                own[0].close()
 
     def keep_to(self, world: str) -> None:
         """Has a gateway of any other world refuse `metadata`. A branch's has the same tokens."""
@@ -56,18 +64,22 @@ class Line:
         return calls.begin(self._greet, self._ping)
 
     def _greet(self, headers: Metadata) -> Metadata:
-        return _once_connected(lambda: self._ask_time(headers, None))
+        return _once_connected(lambda: self._ask_time(self.stub, headers, None))
 
     def _ping(self, headers: Metadata) -> Metadata:
+        timeout_s = PING_TIMEOUT_S if self._is_crowded else CROWDED_AFTER_S
         try:
-            return self._ask_time(headers, PING_TIMEOUT_S)
-        # A channel that has been closed raises the second.
-        except (grpc.RpcError, ValueError):
+            return self._ask_time(self._stub(is_apart=self._is_crowded), headers, timeout_s)
+        except grpc.RpcError as error:
+            self._is_crowded |= error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+            return ()
+        # The channel has been closed.
+        except ValueError:
             return ()
 
-    def _ask_time(self, headers: Metadata, timeout_s: float | None) -> Metadata:
+    def _ask_time(self, stub: GatewayStub, headers: Metadata, timeout_s: float | None) -> Metadata:
         """The cheapest call that there is, for the headers of its answer."""
-        _, call = self.stub.GetTime.with_call(
+        _, call = stub.GetTime.with_call(
             GetTimeRequest(), timeout=timeout_s, metadata=self.metadata + headers
         )
         return cast(Metadata, tuple(call.initial_metadata() or ()))

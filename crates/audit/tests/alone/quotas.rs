@@ -101,7 +101,8 @@ fn an_agency_saves_no_more_than_its_burst_and_keeps_what_it_had_above_that() {
 fn a_release_costs_its_bytes_and_may_cost_those_of_dedup_counters_that_events_do_not_show() {
     let [traveller, aboard] = [truck(), rider()].map(Resident::from);
     let bytes = encoded_len(&Release { traveller, riders: vec![aboard] });
-    let [least, most] = [bytes, bytes + 2 * 64 * 20].map(|bytes| release_cost(2, bytes) as u32);
+    let [least, most] = [bytes, bytes + 2 * (64 * 20 + Marks::BYTES_MAX)]
+        .map(|bytes| release_cost(2, bytes) as u32);
     let next = Entity { id: EntityId(2), ..truck() };
     let status = Status::Held { to: EAST, reached: Tick(5) };
     let hold = Event::Waiting { id: next.id, motion: restarted(next.motion, 5), status };
@@ -242,7 +243,7 @@ fn one_agency_fills_half_of_one_ticks_batch() {
     after_trucks(half, truck(), true, u32::MAX).breaks(&[NO_ROOM]);
     // Each release may have carried 64 dedup counters, so from this many on the batch may be full
     // of bytes.
-    let bytes_max = encoded_len(&truck()) + 8 + 64 * 20;
+    let bytes_max = encoded_len(&truck()) + 8 + 64 * 20 + Marks::BYTES_MAX;
     let enough = (BATCH_BYTES_FULL / 2).div_ceil(bytes_max) as u64;
     after_trucks(enough - 1, truck(), false, u32::MAX).breaks(&[ROOM]);
     let held = after_trucks(enough, truck(), false, u32::MAX);
