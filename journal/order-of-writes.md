@@ -172,6 +172,7 @@ Its write can undo nothing, since it names a run of a gateway that the upgrade h
 | `test_a_table_that_may_have_taken_effect_is_not_called_refused` | its mock answers the greeting | Nothing else has changed |
 | `test_a_redraw_keeps_a_status_that_is_given_in_its_round_trip` | waits until the page has drawn, and not for 30 s | It now also demands that the redraw succeeds |
 | `a_release_costs_its_bytes_and_may_cost_those_of_dedup_counters_that_events_do_not_show`, `one_agency_fills_half_of_one_ticks_batch` | what events do not show may be 35 bytes more, for marks | Each still tests both sides of the bound |
+| `test_a_command_with_no_answer_is_not_called_a_failure` | the program writes the entity once beforehand | Its checks are the same. Without that, a gateway that has yet to read the region has the late write refused, and its caller has gone |
 | the model `order` | rewritten for the rule that was built | It has the same calls and the same main invariant. Its flaws for clocks, for marks on keys and for callers that ask again went with those |
 
 ## The second reading

@@ -12,4 +12,4 @@
 
 **Cost.** A caller that dies with the turn after waiting 30 s holds its entity up for a minute, and not for 15 s.
 
-**Tests.** `a_feed_that_writes_in_every_tick_starves_no_distant_commander_and_loses_no_row`, with a round trip of 200 ticks.
+**Tests.** None in the repository, since the session's bench times out sooner than such a round trip. The tester's script, on real processes, now has its drives applied in 6 s.

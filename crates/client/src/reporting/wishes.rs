@@ -302,6 +302,8 @@ impl Wishes {
             (counts && wish.rank().is_none())
                 .then(|| Ending::Spawned(KeyHolder { is_new, ..holder.clone() }))
         });
+        // The rest have had their turn, and must not keep overtaking the retirement that they wait for.
+        self.all.iter_mut().filter(|it| it.rank().is_none()).for_each(|it| it.refusal = None);
     }
 
     /// The key still had this entity when the batch `last` had come. That answers the spawns until

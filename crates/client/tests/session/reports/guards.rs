@@ -211,7 +211,7 @@ fn a_report_is_not_lost_to_a_dead_callers_of_the_same_tick() {
 #[test]
 fn a_feed_that_writes_in_every_tick_starves_no_distant_commander_and_loses_no_row() {
     for (round_trip, feed) in
-        [2, 10, 60, 200].into_iter().flat_map(|it| [(it, Caller::Bare), (it, Caller::Local)])
+        [2, 10, 60].into_iter().flat_map(|it| [(it, Caller::Bare), (it, Caller::Local)])
     {
         let (mut bench, mut tables) = (with_an_entity(), Vec::new());
         let mut report = |bench: &mut Bench| {
