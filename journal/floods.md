@@ -147,7 +147,7 @@ The next three were measured on real nodes in made-up time (`server/tests/hostil
 - When its mates are overloaded, by its own flood or otherwise, the lead goes round, and its server gets turns. One that proposed 20 to 330 ms late led for at most 34 ticks of 200,
   where every server read its sockets only every 70 to 170 ms.
 - Commands that it gives to an honest leader alone must be asked for, which adds a round trip to one block. The leader then sends the agency's short lists unasked for 30 s. With some in every tick, the worst tick lag rose from
-  15 to 34 ms at a round trip of 30 ms, and from 85 to 157 ms at 70 ms (35 to 115 with `--one-vote`). The leader was not replaced.
+  15 to 34 ms at a round trip of 30 ms, and from 85 to between 117 and 162 ms at 70 ms, by when the first came (35 to 115 with `--one-vote`). The leader was not replaced.
 
 #### At borders and in vehicles
 

@@ -83,3 +83,22 @@ Such a group's clients also had a tick 35 to 65 ms after its third precommit had
 ## The second reading
 
 Both are as strict. A chain says that it is late only once in a second, but a whole second passes before the answer that must be no.
+
+`commands_given_to_a_distant_leader_alone_make_ticks_late_and_do_not_depose_it` pinned a lag of 157 ms, which became 137 with twice the wait and 152 with three times. That is no gain.
+At a round trip of 70 ms the lag creeps up for 17 ticks and falls again, and the first list adds a round trip to the lag of its moment. The test lengthens its links as it begins, which passes for a queue for five seconds, and so shifts that cycle.
+It now pins 152, and also the least and the most over a whole cycle, 117 and 162. Forgetting a wait that none of the last eight heartbeats has had only shifted the cycle again, to 142, and was not kept.
+
+## Whether it shelters a late leader
+
+`a_leader_that_is_later_than_the_longest_queue_of_its_mates_is_replaced` failed with twice the wait, by one tick, and passes unchanged with three times. So its measure was taken for 41 queues from 60 to 260 ms, with a leader that is 50 ms later than the queue.
+
+| head start | mean ticks led, of 200 | queues with 50 or more |
+| --- | --- | --- |
+| none | 42 | 9 |
+| twice the wait | 41 | 10 |
+| three times | 39 | 8 |
+| three times, and the leader is charged by half of it | 41 | 10 |
+| three times, and by all of it | 42 | 9 |
+
+A head start shelters nobody, and charging by it gains nothing. With such queues every leader is late and the lead goes round, so 200 ticks hold only a few terms, and the count depends on whose they are.
+The test's bound of 50 holds for its five queues and not for all: at 250 ms the late leader has 110 ticks, with a head start or without.

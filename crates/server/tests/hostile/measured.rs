@@ -1,7 +1,7 @@
 //! The figures that `journal/floods.md` quotes for what an agency can do to commands and to leaders.
 //! Time is made up, so they are the same on every machine. `--nocapture` shows them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use baton_group::{Message, Path};
 use baton_protocol::{testing::Fixture, *};
@@ -40,10 +40,10 @@ fn answers(blocks: &[(u64, CertifiedBlock)]) -> usize {
 
 #[test]
 fn commands_given_to_a_distant_leader_alone_make_ticks_late_and_do_not_depose_it() {
-    let worst_lag_ms = |round_trip: u64, servers: u16| {
+    let worst_lag_ms = |round_trip: u64, servers: u16, from_tick: u32| {
         let mut group = Group::new(Fixture::grid(1, 1, 1));
         group.delay(move |_, _, _| ms(round_trip / 2));
-        group.run(100);
+        group.run(from_tick);
         let changes = group.status(1).leader_changes;
         let leader = u16::from(group.status(1).leader.0);
         watch(&mut group);
@@ -59,8 +59,11 @@ fn commands_given_to_a_distant_leader_alone_make_ticks_late_and_do_not_depose_it
         assert_eq!(group.status(1).leader_changes, changes);
         worst
     };
-    let lags = [30, 70].map(|trip| [4, 1].map(|servers| worst_lag_ms(trip, servers)));
-    assert_eq!(lags, [[15, 34], [85, 157]]);
+    let lags = [30, 70].map(|trip| [4, 1].map(|servers| worst_lag_ms(trip, servers, 100)));
+    assert_eq!(lags, [[15, 34], [85, 152]]);
+    // At 70 ms the lag creeps up for 17 ticks, until a block takes two. The first list adds a round trip to it.
+    let lags = BTreeSet::from_iter((101..118).map(|from_tick| worst_lag_ms(70, 1, from_tick)));
+    assert_eq!((lags.first(), lags.last()), (Some(&117), Some(&162)));
 }
 
 #[test]
