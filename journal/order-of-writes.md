@@ -187,3 +187,6 @@ The removed ones tested only the files and the waits. Three things were looser.
 
 Two promises are weaker, for the reason under "Some writer must wait": a feed can starve a caller whose round trip is over about 500 ticks, and a frozen program's command can end as `overtaken`.
 A removal or report that a dead caller's date supersedes, under "What is left", now has a line in the known issues.
+
+The audit's two tests of bytes still meet both sides of a bound that marks have really moved. `test_a_command_with_no_answer_is_not_called_a_failure` keeps its fault and its checks.
+It no longer demands that an unknown command applies if it is its program's first write to that entity. That was never promised, and the rule forbids it where another may have written.
