@@ -80,10 +80,6 @@ Such a group's clients also had a tick 35 to 65 ms after its third precommit had
 
 `a_late_chain_sends_only_certificates_until_it_has_long_been_punctual` and `blocks_without_ticks_do_not_make_a_paused_chain_late` asked whether the chain sends previews, to learn whether it is late. They now see whether it tells a neighbour so, at the same moments.
 
-## The second reading
-
-Both are as strict. A chain says that it is late only once in a second, but a whole second passes before the answer that must be no.
-
 `commands_given_to_a_distant_leader_alone_make_ticks_late_and_do_not_depose_it` pinned a lag of 157 ms, which became 137 with twice the wait and 152 with three times. That is no gain.
 At a round trip of 70 ms the lag creeps up for 17 ticks and falls again, and the first list adds a round trip to the lag of its moment. The test lengthens its links as it begins, which passes for a queue for five seconds, and so shifts that cycle.
 It now pins 152, and also the least and the most over a whole cycle, 117 and 162. Forgetting a wait that none of the last eight heartbeats has had only shifted the cycle again, to 142, and was not kept.
@@ -102,3 +98,9 @@ It now pins 152, and also the least and the most over a whole cycle, 117 and 162
 
 A head start shelters nobody, and charging by it gains nothing. With such queues every leader is late and the lead goes round, so 200 ticks hold only a few terms, and the count depends on whose they are.
 The test's bound of 50 holds for its five queues and not for all: at 250 ms the late leader has 110 ticks, with a head start or without.
+
+## The second reading
+
+The two tests of late chains are as strict. A chain says that it is late only once in a second, but a whole second passes before the answer that must be no.
+So is the distant leader's. Its old case has the same load and a lower lag, and 17 more cases must keep their leader too. Their worst lag, 162 ms, was not compared with that of a group with no head start.
+The test of a late leader is unchanged, but by the table above it passes by its choice of queues.
