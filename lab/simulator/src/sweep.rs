@@ -3,9 +3,11 @@
 use std::{
     cell::OnceCell,
     collections::BTreeMap,
+    fs,
     num::NonZeroUsize,
     panic,
-    sync::{Once, mpsc},
+    path::{Path, PathBuf},
+    sync::{Arc, Once, OnceLock, mpsc},
     thread,
     time::Duration,
 };
@@ -14,7 +16,7 @@ use baton_protocol::Hash;
 
 use crate::{Failure, LinkSizes, Passed, Tally, simulate};
 
-/// When no seed has ended for this long, those that are running never will.
+/// When no seed has ended for this long, not counting waits for a core, those that are running never will.
 const HUNG: Duration = Duration::from_secs(300);
 /// Each panic keeps its thread, and more failures than this teach nothing new.
 const FAILURES_MAX: usize = 200;
@@ -58,6 +60,28 @@ fn report_panics() {
     }));
 }
 
+/// For how long the thread with this folder in `/proc` has waited for a core.
+fn starved_for(thread: &Path) -> Option<Duration> {
+    let counts = fs::read_to_string(Path::new("/proc").join(thread).join("schedstat")).ok()?;
+    Some(Duration::from_nanos(counts.split(' ').nth(1)?.parse().ok()?))
+}
+
+/// Waits for a report for this long, and for as much longer as its thread is `starved` meanwhile.
+fn await_report<T>(
+    reported: &mpsc::Receiver<T>,
+    mut left: Duration,
+    starved: impl Fn() -> Duration,
+) -> Option<T> {
+    while left >= Duration::from_millis(1) {
+        let before = starved();
+        if let Ok(report) = reported.recv_timeout(left) {
+            return Some(report);
+        }
+        left = starved().saturating_sub(before);
+    }
+    None
+}
+
 /// Runs the seeds, `jobs` at a time, and tells `on_failure` of each failure as it comes.
 pub fn sweep(
     seeds: impl IntoIterator<Item = u64>,
@@ -75,17 +99,20 @@ pub fn sweep(
             if summary.failures.len() < FAILURES_MAX { jobs.get() - running.len() } else { 0 };
         for seed in seeds.by_ref().take(room) {
             let (reports, logs) = (reports.clone(), logs.clone());
-            running.push(seed);
+            let folder = Arc::<OnceLock<PathBuf>>::default();
+            running.push((seed, folder.clone()));
             thread::spawn(move || {
+                fs::read_link("/proc/thread-self").map(|it| folder.set(it)).ok();
                 RUNNING.with(|running| running.set((seed, reports.clone())).ok());
                 let result = tracing::dispatcher::with_default(&logs, || simulate(seed, sizes));
                 reports.send((seed, result)).ok();
             });
         }
-        let Some(&oldest) = running.first() else { return summary };
-        let hung = |_| (oldest, Err(Failure::new("it never ended")));
-        let (seed, result) = reported.recv_timeout(HUNG).unwrap_or_else(hung);
-        running.retain(|other| *other != seed);
+        let Some((oldest, folder)) = running.first() else { return summary };
+        let starved = || folder.get().and_then(|it| starved_for(it)).unwrap_or_default();
+        let hung = || (*oldest, Err(Failure::new("it never ended")));
+        let (seed, result) = await_report(&reported, HUNG, starved).unwrap_or_else(hung);
+        running.retain(|(other, _)| *other != seed);
         match result {
             Ok(passed) => summary.add(seed, &passed),
             Err(failure) => {
@@ -109,5 +136,38 @@ impl Summary {
         self.digest.0.iter_mut().zip(passed.digest.0).for_each(|(byte, other)| *byte ^= other);
         self.tally += &passed.tally;
         self.slowest_recovery = self.slowest_recovery.max((passed.recovery, seed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    const LIMIT: Duration = Duration::from_millis(5);
+
+    #[test]
+    fn a_seed_that_has_its_core_and_does_not_end_is_given_up() {
+        let (_reports, reported) = mpsc::channel::<()>();
+        assert_eq!(await_report(&reported, LIMIT, || LIMIT), None);
+    }
+
+    #[test]
+    fn a_seed_that_waits_for_a_core_is_not() {
+        let ((reports, reported), starved) = (mpsc::channel(), Cell::new(Duration::ZERO));
+        let ends_late = || {
+            if starved.get() > 10 * LIMIT {
+                reports.send(()).unwrap();
+            }
+            starved.replace(starved.get() + LIMIT)
+        };
+        assert_eq!(await_report(&reported, LIMIT, ends_late), Some(()));
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_threads_waits_can_be_read() {
+        assert!(starved_for(&fs::read_link("/proc/thread-self").unwrap()).is_some());
     }
 }
