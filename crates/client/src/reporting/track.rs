@@ -144,7 +144,7 @@ pub(super) struct Track {
     /// The row that has removed its last entity, until the home has been told.
     remover: Option<RowId>,
     /// When its id was learnt to be unborn, and the writer whose guard has bound it, if we know.
-    binding: (Heard, Option<WriterId>),
+    binding: (Option<EntityId>, Heard, Option<WriterId>),
     /// The last report that left, and the tick that applied it, if one has.
     applied: Option<(PositionReport, Tick)>,
 }
@@ -465,7 +465,7 @@ impl Track {
             (RowReply::Reserved(id), _) => self.standing = Standing::Reserved(id),
             (RowReply::Bound { id, .. }, Standing::Reserved(ours)) if id == ours => {
                 let binder = self.sent.lead.and_then(|row| self.wishes.writer_of(row));
-                self.binding = (on.commander.knowledge().now(), binder);
+                self.binding = (Some(id), on.commander.knowledge().now(), binder);
                 self.standing = Standing::Unborn(id)
             }
             (RowReply::Bound { id, revives_from }, _) => {
@@ -502,7 +502,7 @@ impl Track {
 
     /// No region checks a creation, so it is not for a caller that may have died before another bound the key.
     pub fn park_unchecked_founders(&mut self, batches: &mut Batches) {
-        let (learnt, binder) = self.binding;
+        let (_, learnt, binder) = self.binding;
         while let (Standing::Unborn(_), Some(lead)) = (self.standing, self.wishes.lead())
             && lead.writer() != binder
             && self.park_unless_heard(lead.row, learnt, batches)
@@ -550,7 +550,10 @@ impl Track {
                 rank.into_iter().for_each(|rank| self.wishes.reach(rank, proof, on.batches));
             }
             RowReply::Unborn => {
-                self.binding = (on.commander.knowledge().now(), None);
+                // It asks again after each wait for a caller, which must not begin the next.
+                if self.binding.0 != Some(id) {
+                    self.binding = (Some(id), on.commander.knowledge().now(), None);
+                }
                 self.standing = Standing::Unborn(id);
             }
             RowReply::Removed(_) => return self.on_end_of_entity(id, rank, on),
