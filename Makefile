@@ -1,27 +1,35 @@
-.PHONY: build package guided web map demo bench bench-readers planted planted-check bug-index mutants fuzz seeds outsider witness test test-venv test-build \
+.PHONY: build package guide web map demo bench bench-readers planted planted-check bug-index mutants fuzz seeds outsider witness test test-venv test-build \
 	test-lints test-docs test-product test-web test-simulated test-processes test-clients test-bridges test-witness test-outsider
 
-# `make build PROFILE=dist` builds for a package, into target/dist.
+# `make build PROFILE=dist` builds for a package, into target/dist. The compiler is then guided by
+# counts of what the program does. They are in the repository, so that every package of one commit
+# has the same code. See journal/guided-build.md.
 PROFILE = release
+GUIDE = $(abspath $(or $(CARGO_TARGET_DIR),target))/baton.profdata
+FLAGS_dist = --config "target.'cfg(all())'.rustflags = ['-Cprofile-use=$(GUIDE)', '-Cllvm-args=-no-pgo-warn-mismatch']"
+BUILD = cargo build --profile $(PROFILE) --locked $(FLAGS_$(PROFILE))
 
 # Two builds, because in one cargo would give `baton` the feature `testing` that the lab asks for.
-build: map
-	cargo build --profile $(PROFILE) --locked --package baton
-	cargo build --profile $(PROFILE) --locked --package baton-lab
+build: map $(GUIDE)
+	$(BUILD) --package baton
+	$(BUILD) --package baton-lab
 
 # An archive and a Debian package in target/package, each with all that an agency installs. They need
 # Node, and Python's venv. `make package PROFILE=release` is four times as quick to build.
 package: PROFILE = dist
-package: web
+package: web $(GUIDE)
 	@python3 -c 'import ensurepip' 2>/dev/null || { echo "The wheel needs Python 3.11 or later, with its venv"; exit 1; }
-	cargo build --profile $(PROFILE) --locked --package baton
+	$(BUILD) --package baton
 	python3 -m deploy.packaging $(or $(CARGO_TARGET_DIR),target)/$(PROFILE:dev=debug)/baton target/package
 
-# target/guided/baton, whose servers take 11 to 15% less CPU. It is not the default because it needs two
-# more builds, the `llvm-profdata` of the LLVM that `rustc -vV` names, and a machine that can play
-# `field-feeds.toml` as root. Use it where cores are short. See journal/cold-code.md.
-guided: build
-	lab/guided-build target/$(PROFILE)/baton-lab scenarios/field-feeds.toml
+$(GUIDE): deploy/baton.profdata.gz
+	mkdir -p $(@D)
+	gzip --decompress <$< >$@
+
+# Counts anew. Do that before a release, since a function that has changed is compiled unguided, and a
+# new version of Baton, Rust or a library renames every function that depends on it.
+guide: web .venv/installed
+	lab/guide deploy/baton.profdata.gz
 
 # The live map, which the gateway serves.
 web: web/dist/index.html
