@@ -243,3 +243,8 @@ It takes servers that send tiles, or several gateways.
 
 What does a hop really take between two loaded machines, and do previews and an earlier timetable gain there, where packets are dear? One machine has no tunnels, and its rig charges nothing for a packet.
 Two ninths of the world answer that: 176 servers on 8 machines, each with its full-size load, four drivers and a judge. The same cluster then times each change by itself.
+
+## A tenth question
+
+Do the changes of format 12 halve the handoff among 800 servers, and keep a lying or dead agency's harm to its own groups? A third of the world shows neither the flood of entries nor the slowest hosts.
+So `91fc6f47` and the new code play the peak in turn on the full cluster, and the new code then plays the three long faults.
