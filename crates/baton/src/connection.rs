@@ -55,7 +55,7 @@ impl Connection {
         self.identity.connect(Options { lanes, previews_streams: true, ..usual })
     }
 
-    /// A client for [`in_turn`](crate::intents::in_turn), whose answers come with their whole blocks.
+    /// A client for `baton send`, whose answers come with their whole blocks.
     pub fn open_to_send(&self) -> Result<Client> {
         let (usual, copy_life) = (Options::new(ClientId(rand::random())), Some(COPY_LIFE));
         self.identity.connect(Options { whole_receipts: true, copy_life, ..usual })
