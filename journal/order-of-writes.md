@@ -190,3 +190,6 @@ A removal or report that a dead caller's date supersedes, under "What is left", 
 
 The audit's two tests of bytes still meet both sides of a bound that marks have really moved. `test_a_command_with_no_answer_is_not_called_a_failure` keeps its fault and its checks.
 It no longer demands that an unknown command applies if it is its program's first write to that entity. That was never promised, and the rule forbids it where another may have written.
+
+**A stored call of format 11's package needs no wait.** Such a call names its gateway's run, an upgrade restarts every gateway, and another run answers `unavailable`.
+Copies that the old gateway had signed went with the servers' connections and mempools, unless a block had them, and then they come before any later write. So nothing that a dead program left before the upgrade can undo a write after it.
