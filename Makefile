@@ -22,14 +22,14 @@ package: web $(GUIDE)
 	$(BUILD) --package baton
 	python3 -m deploy.packaging $(or $(CARGO_TARGET_DIR),target)/$(PROFILE:dev=debug)/baton target/package
 
-$(GUIDE): deploy/baton.profdata.gz
+$(GUIDE): .cargo/baton.profdata.gz
 	mkdir -p $(@D)
 	gzip --decompress <$< >$@
 
 # Counts anew. Do that before a release, since a function that has changed is compiled unguided, and a
 # new version of Baton, Rust or a library renames every function that depends on it.
 guide: web .venv/installed
-	lab/guide deploy/baton.profdata.gz
+	lab/guide .cargo/baton.profdata.gz
 
 # The live map, which the gateway serves.
 web: web/dist/index.html
