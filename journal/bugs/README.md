@@ -41,10 +41,8 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [A900](A900-colluders-cost-a-neighbour-its-leader.md): More than f colluders can cost a sound neighbour its leaders
 - [B740](B740-a-halt-holds-up-cars-elsewhere.md): A halted region holds up some of SUMO's cars in a sound one
 - [B742](B742-a-slow-phones-quick-move-is-lost.md): A move from a TAK phone with a slow clock is lost within 5 s of another phone's event
-- [B3151](B3151-the-bridge-erased-confirmed-tags.md): The TAK bridge erased tags that people had had confirmed
 - [B3162](B3162-an-erased-shape-stayed-on-phones.md): An erased shape stayed on phones for good
 - [B3318](B3318-a-branch-misses-a-later-name.md): A branch never gets a TAK callsign or kind that changed after it parted
-- [B3319](B3319-a-marker-placed-again-keeps-its-old-kind.md): A marker that is deleted and placed again in a pause keeps its old name and kind after a restart
 - [B3320](B3320-a-restart-undoes-a-retirement.md): A TAK bridge's restart brings back markers that staff have retired
 - [B3622](B3622-a-saved-state-gives-other-traffic.md): `--load-state` gives other traffic, and is not refused
 - [B3623](B3623-a-rebuilt-network-ignores-a-closure.md): A closure is silently ignored after SUMO's network is rebuilt
@@ -72,7 +70,6 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [B3647](B3647-a-thawed-gateway-counts-no-servers.md): A gateway that was frozen says "0 / 4 servers up"
 - [B3648](B3648-following-outlives-an-entity.md): Following outlives a retired entity
 - [B3649](B3649-misleading-words-on-the-map.md): Four of the map's labels mislead
-- [B3652](B3652-a-redraw-replaces-a-change-in-its-round-trip.md): A redraw on the map replaces a change that is made in its round trip
 - [C3316](C3316-a-second-rejoin-takes-minutes.md): Beside a liar, a server's second rejoin in one pause takes minutes
 - [F1101](F1101-a-peak-near-its-bound.md): A gateway's peak of memory is near its test's bound
 - [G162](G162-a-forgerys-exit-hides-a-release.md): A forgery's retirement hid a crossing entity from readers of other regions
@@ -82,12 +79,8 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [G990](G990-calls-on-one-channel-jam.md): Large tables on one gRPC channel jam each other
 - [G1002](G1002-reports-miss-a-refused-vehicle.md): Reports miss a vehicle that a closed border keeps refusing
 - [G1041](G1041-a-step-of-one-tick-took-no-report.md): A step of one tick took no report
-- [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command
-- [G1800](G1800-a-killed-caller-undid-the-next.md): The last write of a killed program undid one of the next
 - [G3159](G3159-an-expired-token-on-a-slow-clock.md): An expired token commanded through a gateway whose clock was slow
-- [G3312](G3312-an-entity-that-passed-a-halted-region.md): A gateway cannot command an entity that has passed through a region which has since halted
 - [G3317](G3317-a-full-link-is-called-unreachable.md): A server whose answer waits behind a full link is called unreachable
-- [G3322](G3322-a-rush-of-watches-ends-old-ones.md): Short of memory, a rush of new watches ends the running ones
 - [G3352](G3352-cut-off-crews-locked-out-others.md): Crews in a cut-off area locked out crews elsewhere
 - [G3632](G3632-a-drawing-in-a-pause-has-the-wrong-error.md): Python's drawings in a pause raise the wrong error
 - [G3633](G3633-ctrl-c-hangs-a-connection.md): A Ctrl-C in `send` can hang a Python connection for good
@@ -95,6 +88,9 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [G3651](G3651-applied-reports-count-as-superseded.md): Reports that took effect are counted as superseded
 - [G3804](G3804-parts-outlive-their-share.md): The last parts of an unread stream outlive its share
 - [G3822](G3822-a-wide-watch-is-empty-before-the-start.md): Before the start, a wide watch is empty, and all its regions are stale
+- [G4500](G4500-many-threads-get-unknown.md): Hundreds of threads that each send a batch get `unknown` in a healthy world
+- [G4501](G4501-a-feed-slows-a-large-batch.md): A feed of the same keys makes a large batch eight times as slow
+- [G4502](G4502-a-dead-callers-report-supersedes-the-next.md): A dead caller's report can supersede the next program's undated row
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
@@ -108,7 +104,6 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [K60](K60-field-stampede-misses-its-bounds.md): A stampede through lying leaders misses its bounds
 - [K61](K61-a-border-falls-into-a-slow-state.md): One border at 120,000 a second can fall into a slow state
 - [K63](K63-the-lead-moves-in-calm-worlds.md): The lead moves in calm worlds, and moving a region fails rounds
-- [K67](K67-a-longer-route-holds-bulk-up.md): A route that grows a little holds bulk up for seconds
 - [K83](K83-seeds-that-were-not-traced.md): Seeds of the simulator failed, and were not traced
 - [K85](K85-a-bad-leader-lasts-longer.md): A slow or censoring leader lasts two to six blocks longer than in format 8
 - [K87](K87-commands-after-a-gap-or-a-start.md): Commands end as unknown after a gap, and a first command is slower
@@ -132,8 +127,8 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [L2301](L2301-a-closing-snapshot-did-not-come.md): Beside a silent server, a snapshot of the whole world did not come
 - [L2302](L2302-a-late-pause-fails-the-closing-reports.md): The judge does not allow for reports that a late pause makes unknown
 - [L2303](L2303-two-backlogs-outlast-the-judge.md): After a storm, a backlog of ticks or of reports can take over 15 s to drain
-- [L3620](L3620-convictions-slow-the-world.md): Convicting an agency slows the whole world
-- [L3621](L3621-each-renewal-delays-the-world.md): Each renewal of the lease delays the whole world
+- [L4503](L4503-a-proof-is-slow-without-the-control-plane.md): With the control plane out of reach, a proof of a lie takes 10 s for each hop
+- [L4504](L4504-a-late-leader-lasts-behind-some-queues.md): Behind some queues, a late leader keeps the lead for over half of the time
 - [M717](M717-a-bill-ends-the-councils-wait.md): A later amendment ends the council's wait, and one fault can then halt it
 - [M2141](M2141-failed-rounds-slow-a-council.md): After many failed rounds, each silent proposer holds the council up for seconds
 - [M3615](M3615-a-stall-blames-servers-that-are-back.md): After an outage, the alerts blame sound servers
@@ -152,16 +147,9 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [R905](R905-two-tests-needed-a-quick-machine.md): Two tests needed a quick machine
 - [R1263](R1263-no-heir-for-an-expelled-agency.md): A second branch asks an expelled agency to name its heir
 - [R1870](R1870-a-halted-region-slows-a-start.md): A region that has long been halted makes its server's start slow
-- [R3314](R3314-a-late-from-skips-unrecorded-ticks.md): A named recorder with `--from` skips unrecorded ticks, if its folder has older ones
 - [R3315](R3315-a-hole-is-signed-for-beside-another-recorder.md): Beside a second named recorder, one still signs over a hole
-- [R3600](R3600-riders-are-removed-where-they-boarded.md): Riders who are removed with their bus are counted where they boarded
 - [R3601](R3601-a-report-ends-at-a-halt.md): A report silently ends where one region halted
-- [R3602](R3602-the-timeline-drops-an-evacuation.md): The timeline drops an order to evacuate
-- [R3603](R3603-an-opening-reads-as-a-closure.md): `baton orders` shows an opening as a closure
-- [R3604](R3604-two-logs-deny-an-order.md): Two copies of an order log make the report deny an applied order
-- [R3606](R3606-orders-takes-one-recording.md): `baton orders` takes no second recording
 - [R3607](R3607-refusals-are-not-in-the-report.md): The report and `baton orders` do not show refusals
-- [R3608](R3608-a-slow-recorder-starves-regions.md): A recorder that is short of CPU starves some regions
 - [R3609](R3609-a-catch-up-outruns-recorders.md): A catch-up outruns dead recorders, and can fill the disks
 - [S1030](S1030-one-long-list-moves-the-lead.md): One long list costs an honest leader its lead, on a link that is large enough
 - [T3321](T3321-a-second-header-makes-commanders.md): A second header with swapped columns or an alias is read as people
@@ -169,7 +157,6 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [T3611](T3611-a-wait-counts-from-a-wrong-clock.md): `--at +20s` counts from the machine's own clock
 - [T3612](T3612-services-die-in-a-branch.md): The gateway's and the recorder's services cannot start in a branch
 - [T3613](T3613-days-in-a-workbook-without-marks.md): Days in a workbook that has lost its writer's marks are read as seconds
-- [T3614](T3614-status-is-well-in-a-split.md): `baton status` exits with 0 in a split
 - [W3313](W3313-the-witness-falls-behind-a-wide-fast-world.md): The witness cannot read 66 regions at speed 5, and blames the world
 
 ## Limits
@@ -326,6 +313,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [B1293](B1293-a-kill-in-the-first-greeting.md): A kill in the first greeting after an upgrade brought deleted markers back
 - [B1801](B1801-a-killed-bridges-tag-came-late.md): A killed TAK bridge's last command could leave a tag wrong
 - [B3150](B3150-a-move-in-a-pause-was-lost.md): A marker's move was lost if the TAK bridge restarted before the world took it
+- [B3151](B3151-the-bridge-erased-confirmed-tags.md): The TAK bridge erased tags that people had had confirmed
 - [B3152](B3152-the-bridge-reported-what-it-could-not-save.md): A TAK bridge reported what it could not save
 - [B3153](B3153-a-quiet-server-left-markers-untagged.md): A quiet TAK server left markers untagged
 - [B3155](B3155-a-redraw-dropped-a-zones-status.md): A redraw on the map dropped a zone's status and class
@@ -334,8 +322,10 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [B3301](B3301-a-route-overshot-into-a-closed-region.md): A route that stayed in its region stopped at the border of a closed one
 - [B3302](B3302-a-short-patrol-stood-still.md): A short patrol that started on its second end stood still for good
 - [B3311](B3311-an-old-loaded-world-failed-its-check.md): After the upgrade, a sound world with moving loads failed `baton check` as forged
+- [B3319](B3319-a-marker-placed-again-keeps-its-old-kind.md): A marker that is deleted and placed again in a pause keeps its old name and kind after a restart
 - [B3402](B3402-a-restart-in-a-pause-lost-markers.md): A TAK bridge that restarted in a long pause lost the markers that were placed in it
 - [B3403](B3403-one-bad-bit-erased-a-bridges-memory.md): One damaged bit erased a TAK bridge's memory, and then every marker
+- [B3652](B3652-a-redraw-replaces-a-change-in-its-round-trip.md): A redraw on the map replaces a change that is made in its round trip
 - [B3700](B3700-a-restart-undid-orders-to-markers.md): A TAK bridge's restart undid confirmed orders to markers
 - [B3701](B3701-a-dis-restart-erased-names.md): A DIS bridge's restart erased confirmed names and types
 - [B3702](B3702-a-new-type-erased-a-name.md): A change of a marker's type erased the name that staff had given it
@@ -395,6 +385,8 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [F1102](F1102-a-test-took-an-interruptions-first-tick-for-final.md): A test took the first tick that an interruption named for its last
 - [F1381](F1381-the-firewall-locked-out-a-member.md): The firewall locked out a member when DNS failed, or for a card's spelling
 - [F3323](F3323-a-players-test-raced-its-servers.md): A test of the player raced its servers' start
+- [F4060](F4060-a-players-test-counted-copies.md): A test of the player took a second copy for a second row
+- [F4061](F4061-a-starved-seed-passed-for-hung.md): A seed that waited for a core could pass for hung
 - [G1](G1-outage-command.md): A command from a long outage undid a later one
 - [G2](G2-expired-row.md): `baton inject` played an expired row after a later one
 - [G3](G3-row-overtakes.md): A late `baton inject` let a row overtake one that names `@1`
@@ -612,6 +604,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [G1120](G1120-a-channel-each-ran-the-gateway-out-of-memory.md): Tables on a channel each ran the gateway out of memory
 - [G1121](G1121-a-later-row-lost-through-a-slow-gateway.md): A later row loses to an earlier one, through a distant gateway with a slow clock
 - [G1122](G1122-a-send-that-timed-out-undid-the-next.md): A `Send` that had timed out undid its caller's next command
+- [G1123](G1123-a-batch-that-timed-out-undoes-the-next.md): A batch or table that has timed out undoes its caller's next command
 - [G1130](G1130-a-watch-drops-those-in-a-region-that-it-lacks.md): A watch calls entities gone that have crossed into a region of which it has no state
 - [G1230](G1230-a-given-up-report-superseded-the-next.md): A report that was given up superseded the next one
 - [G1231](G1231-a-new-connection-forgot-what-was-given-up.md): A new Python connection forgot the calls that were given up
@@ -624,6 +617,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [G1323](G1323-one-agency-took-away-the-maps-counts.md): One agency's shapes took away all of the map's counts
 - [G1540](G1540-a-faster-speed-ended-a-call.md): A faster speed ended the calls that were under way
 - [G1541](G1541-lost-reports-held-up-commands.md): Reports for many lost entities held up their gateway's commands
+- [G1800](G1800-a-killed-caller-undid-the-next.md): The last write of a killed program undid one of the next
 - [G1802](G1802-a-damaged-record-made-callers-wait-for-ever.md): A damaged or stale record of a dead caller made every writer wait for ever
 - [G1811](G1811-a-change-renewed-an-expired-token.md): Changing a person's terms renewed their token for 30 days
 - [G1812](G1812-orders-went-to-a-deleted-log.md): Orders were logged in a file that had been deleted
@@ -670,6 +664,8 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [G3306](G3306-a-waiting-copy-outlasted-a-later-counter.md): A given-up command overtook a later one through the same gateway
 - [G3307](G3307-a-row-was-dated-before-its-first-tick.md): A report was dated before its first tick, and lost to the one that it was waiting out
 - [G3308](G3308-a-first-tick-blocked-a-region.md): One call with a distant first tick blocked all of a gateway's writes to a region
+- [G3312](G3312-an-entity-that-passed-a-halted-region.md): A gateway cannot command an entity that has passed through a region which has since halted
+- [G3322](G3322-a-rush-of-watches-ends-old-ones.md): Short of memory, a rush of new watches ends the running ones
 - [G3350](G3350-a-far-traveller-could-not-be-found.md): An entity that had crossed over eight regions could not be found or reported
 - [G3351](G3351-a-removal-from-an-outage-hid-a-retirement.md): After an outage, a retirement that was given up swallowed a later report
 - [G3406](G3406-a-drawing-that-waited-its-turn-failed.md): A drawing that only waited its turn was `unknown` or `unavailable`
@@ -681,6 +677,12 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [G3803](G3803-unread-geojson-aborted-a-gateway.md): Unread GeoJSON answers aborted a gateway
 - [G3820](G3820-a-dead-neighbour-holds-a-first-read.md): A dead neighbour holds the first read of a sound region for 10 s
 - [G3821](G3821-a-marker-at-an-unloaded-region-is-fresh.md): A marker that enters a region which never loaded is dated now
+- [G4050](G4050-an-old-report-revived-a-removed-key.md): An old report gave a removed key a new entity
+- [G4300](G4300-a-restarted-caller-was-undone-by-its-dead-self.md): A caller that was restarted with its old id was undone by its dead self
+- [G4301](G4301-a-row-that-waited-for-its-caller-lost-its-place.md): A row that waited to hear from its caller was passed by its program's next
+- [G4302](G4302-pings-waited-behind-a-large-table.md): A large table on a narrow link ended as unknown, since its pings waited behind it
+- [G4303](G4303-a-feed-starved-a-commander-at-speed.md): At ten times real time, a feed starved a commander that was 0.8 s away
+- [G4304](G4304-rows-waited-for-ever-for-a-key-that-a-dead-gateway-had-bound.md): Rows waited for ever for a key that a dead gateway had bound
 - [K2](K2-a-retired-group-misled-a-new-client.md): A group that had wholly left misled a new client
 - [K3](K3-new-disks-drop-older-history.md): Replacing disks lost ticks that a late recorder needed
 - [K4](K4-a-recorder-outlasts-the-history.md): A recorder that is down for longer than the servers' history loses ticks
@@ -707,6 +709,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [K48](K48-no-seat-changes-in-a-pause.md): In a pause, no seat changes, no lost disk rejoins and no doubt ends
 - [K53](K53-a-fast-council-refuses-changes.md): A council whose clocks are fast refuses every change
 - [K64](K64-an-heir-named-in-a-later-round.md): A liar might get the lead back from an heir that a later round had named
+- [K67](K67-a-longer-route-holds-bulk-up.md): A route that grows a little holds bulk up for seconds
 - [K70](K70-a-loaded-export-lost-data-in-silence.md): An export that was loaded lost data in silence, or doubled its entities
 - [K84](K84-a-planted-loss-of-locks-escaped.md): No test caught a compaction that loses the siblings' locks
 - [K86](K86-the-witness-passed-a-halt.md): The witness vouched for disks, and so passed a halt
@@ -773,7 +776,10 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [L3054](L3054-one-answer-filled-a-clients-memory.md): One lying server could fill the memory of other agencies' gateways and recorders
 - [L3055](L3055-a-short-petition-beside-a-long-one.md): One agency's petitions could all but halt a sound group
 - [L3056](L3056-bills-in-early-outlines-filled-a-mates-memory.md): One lying server could make a mate hold over a gigabyte
+- [L3620](L3620-convictions-slow-the-world.md): Convicting an agency slowed the whole world
+- [L3621](L3621-each-renewal-delays-the-world.md): Each renewal of the lease delayed the whole world
 - [L3763](L3763-a-new-client-held-more-than-it-counted.md): A new client held 88 times the bytes that it counted
+- [L4051](L4051-a-split-round-awaited-a-dead-seat.md): A split round waited for a dead leader's vote
 - [M1](M1-resume-after-replacements.md): Once servers had been replaced, an interrupted world could never be resumed
 - [M2](M2-forged-snapshot.md): Retired keys and a liar forged a snapshot of the present
 - [M3](M3-closed-roster-reopened.md): A restart reopened a closed roster, and an entity was duplicated
@@ -1076,11 +1082,18 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [R3103](R3103-a-cut-off-group-deleted-a-recorders-ticks.md): A group that is cut off deletes ticks that a named recorder lacks
 - [R3104](R3104-a-gap-and-a-change-refused-an-export.md): A gap and one later reconfiguration stop `export` and `report`
 - [R3105](R3105-archived-parts-gave-a-false-gap.md): Archiving parts can make a recorder report a gap that is not there
+- [R3314](R3314-a-late-from-skips-unrecorded-ticks.md): A named recorder with `--from` skips unrecorded ticks, if its folder has older ones
 - [R3401](R3401-a-recorder-wrote-to-an-archived-part.md): A recorder signed for ticks that it wrote to a part which had been archived
 - [R3404](R3404-until-vouched-for-skipped-ticks.md): `record --until` exited with 0 though ticks were in no part
 - [R3405](R3405-a-recorder-had-reached-unplayed-ticks.md): `baton recorders` said that a recorder had reached ticks which were never played
 - [R3408](R3408-an-export-filled-memory.md): An export of a tiny world took gigabytes
+- [R3600](R3600-riders-are-removed-where-they-boarded.md): Riders who are removed with their bus are counted where they boarded
+- [R3602](R3602-the-timeline-drops-an-evacuation.md): The timeline drops an order to evacuate
+- [R3603](R3603-an-opening-reads-as-a-closure.md): `baton orders` shows an opening as a closure
+- [R3604](R3604-two-logs-deny-an-order.md): Two copies of an order log make the report deny an applied order
 - [R3605](R3605-a-resume-is-dated-at-tick-0.md): The morning's resume was dated at tick 0
+- [R3606](R3606-orders-takes-one-recording.md): `baton orders` takes no second recording
+- [R3608](R3608-a-slow-recorder-starves-regions.md): A recorder that is short of CPU starves some regions
 - [R3730](R3730-a-first-recorder-held-the-world.md): A world's first recorder with `--from` holds the world
 - [R3731](R3731-a-recorder-signed-over-a-hole.md): A named recorder signs over a hole, and servers delete its ticks
 - [S1](S1-unreadable-checkpoints.md): A start deleted the checkpoints that it could not read
@@ -1209,6 +1222,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [T3157](T3157-a-table-of-people-was-guessed-at.md): A table of people was loaded without the columns and rows that were not understood
 - [T3158](T3158-an-import-held-up-a-revocation.md): An import held up a revocation
 - [T3160](T3160-an-expiry-in-capitals-lasted-30-months.md): `+30M` lasted 30 months, and ordinary expiries were refused
+- [T3614](T3614-status-is-well-in-a-split.md): `baton status` exits with 0 in a split
 - [T3705](T3705-ordinary-tables-of-people-were-refused.md): Ordinary tables of people were refused, and a repeated header became a person
 - [T3706](T3706-a-shift-was-read-as-a-zone.md): A shift was read as a time and its zone, and a workbook's midnight as a whole day
 - [U1380](U1380-a-new-servers-disk-outside-the-folder.md): An upgrade did not wait for a new server whose disk is outside the folder
