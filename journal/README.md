@@ -104,6 +104,7 @@ the words and paths of their time. The [glossary](../docs/design/glossary.md) an
 - [transport](transport.md): links use `mio` and `rustls` on the server's own thread, with no async runtime.
 - [wake-or-step](wake-or-step.md): entities wake on events, and are not all stepped in each tick.
 - [region-memory](region-memory.md): a tick reads its due records ahead in small runs, because its cost is cache misses.
+- [guided-build](guided-build.md): packages are compiled by counts that are in the repository, for 13% less CPU.
 - [allocator](allocator.md): mimalloc is the allocator, for 19% less CPU.
 - [placement](placement.md): neighbouring regions share their servers as patches, which are cut by bisection.
 - [link-sizes](link-sizes.md): an agency declares its link on its card, and `baton check` prices the expected load.

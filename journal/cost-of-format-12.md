@@ -23,3 +23,27 @@ No cost shows, and no gain is claimed. The host took CPU away in the third pair.
 
 **Not timed:** the gateway's reads, which now follow neighbours and make roll calls (`make bench-readers`), and all that was fixed after `bc6de555`.
 Each bug's file has what its fix costs in availability or format.
+
+## After the order of writes, and the work for the full size
+
+`91fc6f47` and `4ff8843d` ran in the same way, with `field` cut to 20 s. Neither was guided. These are p99s in ms, and every run kept every promise.
+
+| | `91fc6f47` | `4ff8843d` |
+| --- | --- | --- |
+| field, handoff | 23.5, 23.6, 24.4 | 24.3, 24.5, 24.2 |
+| field, command | 169, 164, 165 | 170, 168, 165 |
+| field, servers' cores | 7.0, 6.3, 6.3 | 6.9, 6.5, 6.4 |
+| stampede, the crowd's handoff | 160, 155, 123 | 155, 152, 151 |
+| stampede, command | 165, 173, 169 | 177, 175, 168 |
+
+The ranges overlap. So on a machine with cores to spare nothing is gained, and the handoff may be 0.5 ms slower. The new code also ran these, once each. The old code did not, so it is not known whether their misses are new.
+
+| | handoff: p50; p99 | command: p99 | longest stall | changes of leader | bounds that were missed |
+| --- | --- | --- | --- | --- | --- |
+| `starved` | 10,255; 16,482 | 15,936 | **15,163** | 127 | a handoff, two stalls, and bystanders' lag |
+| `overrun` | 42; 8,605 | 398 | | 45 | changes of leader, and bystanders' lag |
+| `brownout` | 20; 10,857 | 9,913 | 187 | 70 | changes of leader |
+| `relief` | 19; 96 | 185 | 196 | 6 | none |
+| `field-siege` | 18; 182 | 234 | 334 | 11 | none |
+
+`starved` stalled for 10.2 s at `c56731af` on another machine, so its 15 s needs a run beside the old code.

@@ -193,3 +193,12 @@ It no longer demands that an unknown command applies if it is its program's firs
 
 **A stored call of format 11's package needs no wait.** Such a call names its gateway's run, an upgrade restarts every gateway, and another run answers `unavailable`.
 Copies that the old gateway had signed went with the servers' connections and mempools, unless a block had them, and then they come before any later write. So nothing that a dead program left before the upgrade can undo a write after it.
+
+## What its testers found
+
+The first tester found six bugs that the rule had brought, which are G4300 to G4303. The second found four more in those fixes, which are open: [G4505](bugs/G4505-a-report-revives-what-was-retired-just-after.md) to G4508.
+Neither could make a dead caller's write undo a later one, in about 4,900 pairs, and the checker of clients' records found nothing in 370,000 checks.
+
+**The rule stays.** The open four reorder calls of one program that overlap, and a program that waits for each answer is safe. Without the rule, no program can protect a confirmed write from a dead one's.
+
+That tester also read the changes for F4060 and F4061. The first is as strict about order, but no longer notices a row that is sent again after its end. The second is as strict about hangs, and its cause is only inferred.

@@ -248,3 +248,74 @@ Two ninths of the world answer that: 176 servers on 8 machines, each with its fu
 
 Do the changes of format 12 halve the handoff among 800 servers, and keep a lying or dead agency's harm to its own groups? A third of the world shows neither the flood of entries nor the slowest hosts.
 So `91fc6f47` and the new code play the peak in turn on the full cluster, and the new code then plays the three long faults.
+
+## Format 12 and format 11 on the same hosts
+
+`523be3f9` and `91fc6f47` played `peak.toml` in turn on one cluster, with the profile `dist`, eight recorders, and the lease renewed every 10 s in both. Every audit passed, and every command was answered.
+**These hosts were good:** the median one took 1 to 3% of its machine, and the worst 7 to 33%, where earlier runs had 10 to 16% and 46%. Their processors differed, and some lacked AVX-512. So compare only within this table.
+The peak has a split, so all of its servers are the lab's own, and lack [the guided build](guided-build.md). Times are in ms, in the order of the runs, and a transfer is 50 more than a handoff.
+
+| | `91fc6f47` | `523be3f9` | aim |
+| --- | --- | --- | --- |
+| calm seconds: typical handoff | 105, 79, 80 | **38, 39, 36** | half, met |
+| calm seconds: p99 | 301, 239, 241 | 189, 193, 181 | half, **missed** |
+| the whole run: p99 outside the stampede | 1,612, 1,331, 1,590 | **198, 210, 189** | |
+| the whole run: p99 transfer, of all | 1,648, 1,360, 1,624 | 278, 269, 269 | |
+| the stampede: p99 handoff | 761, 1,111, 589 | 311, 245, 346 | 200, **missed** |
+| an agency lies: typical handoff in the worst second | 1,009, 690, 1,033 | **48, 52, 42** | 1.5 times the calm, met |
+| longest stall beside the liars | 2,478, 2,913, 1,595 | **262, 359, 275** | 1,000, met |
+| the split heals in | 1,163, 1,338, 787 | 736, 744, 793 | 1,000, met |
+| command: typical; p99 | 233, 209, 211; 2,230, 1,268, 1,518 | 209, 205, 208; 590, 558, 534 | |
+| changes of leader | 2,746, 2,568, 2,360 | 326, 367, 311 | |
+| servers' cores | 136, 139, 140 | 143, 143, 143 | 85, **missed** |
+| the busiest agency's Mbit/s | 637, 595, 628 | 518, 528, 503 | |
+
+The new code then played each of these once. The first three have the calm's load for 75 s. All but the split ran guided servers. The old figures are from other, worse hosts.
+
+| | `91fc6f47` | `523be3f9` | aim |
+| --- | --- | --- | --- |
+| an agency is killed for 10 s: longest stall | 3,958 | 242 | 1,000, met |
+| another's disks are wiped: longest stall; until all vote | 3,098; 43,785 | 284; 36,509 | 1,000, met; 30,000, **missed** |
+| three tenths are cut off for 45 s: heals in | 1,648 | 976 | 1,000, met |
+| all lose power for 5 s: heals in; slowest command | 22,965; 85,164 | 11,315; 17,363 | 10,000, **missed**; 20,000, met |
+| `calm.toml`: handoff, typical; p99; servers' cores | | 37; 188; 127 | |
+
+In the first of those runs, one group's lag still reached 3.5 s, and a few others' 1.3 to 2 s, outside what the faults' own figures cover. That was not traced.
+
+### Where the time goes now
+
+These are the second pair of peaks, and the calm. Each cell is the typical figure, and then the slowest 1%.
+
+| ms | limit | peak, `91fc6f47` | peak, `523be3f9` | calm, `523be3f9` |
+| --- | --- | --- | --- | --- |
+| handoff outside the stampede | 15 | 97; 1,331 | 40; 210 | 37; 188 |
+| *phase:* a client has the release | 15 | 73; 874 | 31; 111 | 31; 106 |
+| *phase:* and then the verdict | 50 | 61; 612 | 54; 198 | 53; 190 |
+| *in the stampede:* the release | 15 | 60; 270 | 41; 112 | |
+| *in the stampede:* and then the verdict | 50 | 187; 1,038 | 157; 246 | |
+| *each tick:* half of the groups have finished | 15 | 66; 535 | 31; 39 | 31; 42 |
+| *each tick:* 90% have | 15 | 114; 1,051 | 63; 107 | 58; 85 |
+| *each tick:* the last has | 15 | 188; 2,986 | 117; 326 | 102; 325 |
+| *a voting thread of the first 90%, in calm seconds:* computes; sends | | 14%; 3% | 13%; 3% | 12%; 3% |
+| waits for a core; for its host | | 26%; 1% | 24%; 1% | 21%; 1% |
+| waits for the disk; for peers or the clock | | 7%; 50% | 8%; 51% | 9%; 54% |
+
+**Why the last were last.** In the peak they had lost a seat to the split or the liars. In the calm they were neighbours on the map, on different machines, and made all their blocks. That points at their one observer.
+
+**What a hop really takes.** A datagram's round trip between two loaded machines was 36 to 41 ms, with a p99 of 42 to 68, against 33 when idle. At full size it was 47, with a p99 of 75. So the tunnels add 2 to 7 ms to a hop, and we were wrong to blame them.
+Lateness is a queue for cores. In one run of the old code, groups on machines with 15 servers had a typical lag of 30 ms, and those on machines with 29 had 120. The full size has 22.
+
+**Each change by itself.** On that uneven cluster of 176 servers, in one run each, the handoff was 113; 314 with the old code, 83; 285 with previews when late, and 67; 244 with a trial of the head start too.
+The others were timed alone on one machine: [the spreading](spreading-entries.md), [the head start](head-start.md), [packets](quiet-links.md), [cache misses](cold-misses.md), [clients](reading-first.md) and [crowds](onsets.md).
+
+**A run that failed.** At a third of the size, a build with no LTO left 493,000 commands unanswered. One driver's host took 48% of it, and its backlog outlasted the servers, which we stopped 15 s after the end.
+That one driver made the whole world's p99. Clients were changed again after that, but no host was as bad in the later runs.
+
+**What stands in the way.**
+
+| miss | what stands in the way |
+| --- | --- |
+| the calm's p99, 12 times the limit | It is now the verdict, whose p99 is 190 ms where the release's is 106. We infer that a group with a head start has proposed its next blocks before a release reaches it, so the crossing waits for a later one. That was not measured. |
+| the stampede | Its verdict takes 157 ms, which is the destination's three hops with heavy blocks. The first few batches make the p99. |
+| cores | [Cache misses](cold-misses.md) gave 5% and the guided build 13%, but the peak took 3% more than before. A punctual group makes a block for every tick, and sends [97 packets where a late one sends 58](quiet-links.md). So what is saved is spent on being on time. |
+| wiped disks, and the blackout | Catching up costs [2.2 ms of CPU a tick](onsets.md), and all 22 servers of a machine do it at once. |

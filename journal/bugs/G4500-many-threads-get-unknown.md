@@ -8,6 +8,6 @@
 
 **Cause.** The gateway ends a stream whose batch has not come while others wait (`grpc/send_many.rs`). Python's `_send_upload` takes that for `unknown`, though the gateway has read none of it. Why the batch is late was not traced.
 
-**Fix.** Not tried. Python should send the unread batches again.
+**Fix.** Not tried. Python should send the unread batches again. It did not show in four later runs, though nothing had been changed for it.
 
 **Tests.** None yet.

@@ -10,15 +10,31 @@ open at format 10.
 
 ## Where things stand
 
-Format 12 has been through the first of four passes over the bugs of `91fc6f47`. Bugs numbered from 3000 are of this pass.
+Format 12 has been through two of four passes: one over the bugs of `91fc6f47`, whose new bugs are numbered from 3000, and one for speed, from 4000.
 
-**Open losses.** A killed program's late write from another machine (G1123, G1800): its rule is [modelled](../order-of-writes.md), and not built. That rule also closes B3151 and B3652. A named recorder can still sign for ticks that it lacks (R3314, R3315), and a TAK bridge's restart undoes retirements (B3320). Each has a proposed fix.
+**Open losses.** [The order of writes](../order-of-writes.md) closed G1123 and G1800, but it lets one program's overlapping calls for a key take effect out of order, with no fault: **G4505 to G4508, which come first.** They share one cause, and have no test yet.
+Parts of R3315 and B3320 are left, and G4502 is known from reading.
 
-**Open wrong answers.** The report (R3600 to R3607), SUMO (B3622 to B3630), health (G3317, T3614, M3615, M3618, M3619), times and input (T3610, T3611, T3613, M3617, G3650), the map (B3634 to B3647), G3651, G3822, B3318, B3319, T3321, B3162 and G3159.
+**Open wrong answers.** The report (R3601, R3607), SUMO (B3622 to B3630), health (G3317, M3615, M3618, M3619), times and input (T3610, T3611, T3613, M3617, G3650), the map (B3634 to B3647), G3651, G3822, B3162, G4500, and parts of B3318, T3321 and G3159.
 
-**Open halts and crashes.** G3804, G3322, K44, M717, M3616, R3609, T3612, G3312, G3633, K45, K51, O30, R713, and the liar's R30 and O83.
+**Open halts and crashes.** G3804, K44, M717, M3616, R3609, T3612, G3633, K45, K51, O30, R713, and the liar's R30 and O83. `starved` stalls a group for 10 to 15 s (K49).
 
-**What testers found.** Three testers of `91fc6f47` found 18 bugs. Five testers of the fixes found 24 more, of which over half came of the fixes. Two testers of the second fixes found seven more, which are all open: R3314, R3315, B3318 to B3320, T3321 and G3322. So each fix below is suspect until a tester has failed to break it. None has run C3450, G3801 or G3802.
+**What the latest testers found.** One of the spreading of entries found no broken promise, and one delay (L4503). One of the order of writes found seven bugs, of which six are fixed, and a second found four in those fixes.
+No tester has tried G4304's fix, the second fixes of recorders, TAK memories, tables of people, watches and the report, the pacer's rests, or the changes to strained clients. The head start has not been tried under load or with forged heartbeats.
+
+**Speed.** [At full size](../where-the-time-goes.md#format-12-and-format-11-on-the-same-hosts) the peak's p99 handoff fell from 1,331–1,612 ms to 189–210. The calm's p99, the stampede, the cores and the blackout's healing miss their aims.
+Twice the load was played only on one machine, where a crowd waited 9 s.
+
+**Leads from the pass for speed.**
+
+- On a machine with ten threads to a core, a program that follows format 11's manual once found no `time` in an export's last rows. Its recorder had been stopped along with the servers, just after a pause. Entries now reach a recorder later, so this may have become likelier.
+- In that run a server that was trusted after losing its disk was convicted of equivocation, as the manual allows. The head start may make that likelier.
+- In a table of people, a later title such as `Station 2;` once seemed to load as a person.
+- The most popular entity takes 10,000 commands a second through one window, which may set the commands' p99.
+- The simulator still models 2.25 s of silence, and dials every 75 ms. It kills no client, and the audit cannot see guards.
+- L2301's and L2302's seeds no longer play their faults. [Other checks](../second-readings.md) are looser too, and L2303's judge allows for the time that the simulator itself charges.
+- Few of the new tests of clients, links and the head start were seen to fail without their changes. G4303 has no test.
+- Run `make guide` after the last change before a release.
 
 **Left over, and in no file of its own.**
 
@@ -33,8 +49,7 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - The audit did not notice that a `Waiting` event, from refused to held, was left out of a history. That was seen once, in another history than its own tests use.
 - Tests were not seen to fail without their fixes for G3201, G3211 to G3213, G3800 to G3803, G3154, G2021 and G1030. L3055 and G3261 have no test. The new planted bugs fit, and nearly none has been run.
 - On unscripted seeds, the judge never checks that a newcomer's clock runs. It should, from a deadline after it is seated.
-- The model of the order of writes has had no second reader.
-- The product has grown by about 5,000 lines. Building that model is to delete about 900.
+- The product has grown by about 9,000 lines since `91fc6f47`, with the tests that are in its files.
 
 ## Open, wholly or in part
 
@@ -91,6 +106,10 @@ Format 12 has been through the first of four passes over the bugs of `91fc6f47`.
 - [G4500](G4500-many-threads-get-unknown.md): Hundreds of threads that each send a batch get `unknown` in a healthy world
 - [G4501](G4501-a-feed-slows-a-large-batch.md): A feed of the same keys makes a large batch eight times as slow
 - [G4502](G4502-a-dead-callers-report-supersedes-the-next.md): A dead caller's report can supersede the next program's undated row
+- [G4505](G4505-a-report-revives-what-was-retired-just-after.md): A report revives a key that its program retired just after it
+- [G4506](G4506-a-waiting-command-undoes-a-later-report.md): An overtaken command undoes its own program's later report
+- [G4507](G4507-order-is-kept-only-under-one-writers-name.md): One gateway's order is kept only under one writer's name
+- [G4508](G4508-a-parked-removal-is-merged-with-later-writes.md): A removal that waits for its caller is merged with later writes
 - [K17](K17-named-cars-crowded-out-engines.md): A sample crowded engines out with their own agency's named cars
 - [K22](K22-connections-with-tokens-and-metrics.md): Viewers could use up a gateway's files, and a silent caller held up a metrics port
 - [K40](K40-a-power-cut-with-a-dead-mate.md): A power cut while one mate is dead halts a group of four until operators act
