@@ -10,4 +10,4 @@
 
 **Fix.** Not tried. A row must not pass a retirement that its own client issued after the row's batch. G4505 to G4508 share one cause: a write that waits for its caller leaves its key's queue. One queue for each key, in the order of arrival, should replace `Parking`.
 
-**Tests.** None yet.
+**Tests.** `test_one_gateways_writes_to_a_key_keep_their_order`, which is expected to fail. It does not force the order.

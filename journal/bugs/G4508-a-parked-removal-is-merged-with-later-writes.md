@@ -10,4 +10,4 @@
 
 **Fix.** Not tried. The command should wait behind those rows. See [G4505](G4505-a-report-revives-what-was-retired-just-after.md).
 
-**Tests.** None yet.
+**Tests.** `test_one_gateways_writes_to_a_key_keep_their_order`, which is expected to fail. It does not force the order.

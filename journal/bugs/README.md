@@ -12,7 +12,7 @@ open at format 10.
 
 Format 12 has been through two of four passes: one over the bugs of `91fc6f47`, whose new bugs are numbered from 3000, and one for speed, from 4000.
 
-**Open losses.** [The order of writes](../order-of-writes.md) closed G1123 and G1800, but it lets one program's overlapping calls for a key take effect out of order, with no fault: **G4505 to G4508, which come first.** They share one cause, and have no test yet.
+**Open losses.** [The order of writes](../order-of-writes.md) closed G1123 and G1800, but it lets one program's overlapping calls for a key take effect out of order, with no fault: **G4505 to G4508, which come first.** They share one cause. Their test is `tests/test_known_order.py`, which lacks G4507.
 Parts of R3315 and B3320 are left, and G4502 is known from reading.
 
 **Open wrong answers.** The report (R3601, R3607), SUMO (B3622 to B3630), health (G3317, M3615, M3618, M3619), times and input (T3610, T3611, T3613, M3617, G3650), the map (B3634 to B3647), G3651, G3822, B3162, G4500, and parts of B3318, T3321 and G3159.
